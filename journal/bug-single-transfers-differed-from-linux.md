@@ -23,4 +23,4 @@ and stops its quick acknowledgements once that is half full. Neither closed any 
 **Failed tries and cost:** what is left begins at the receiver, whose window meets the edge of its buffer a few segments sooner or later than Linux's. We blamed the rounding of its
 times, which only moved the worst case from 46% to 29%. That stays, as `test_a_transfer_whose_window_meets_the_edge_of_its_buffer`. Runs with VMs, and many with bulk transfers, have new digests.
 Exact sleeps only make the comparison equal, as a reader of the changed tests pointed out. With the usual slack the first path is still 27% off, which stays as
-`test_a_single_path_from_a_sender_with_the_usual_timer_slack`. Giving process guests that slack was not tried.
+`test_a_single_path_from_a_sender_with_the_usual_timer_slack`. [A later look](bug-equal-starts-still-lost-other-segments.md) found that both come from unequal starts.

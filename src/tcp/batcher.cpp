@@ -1,5 +1,7 @@
 #include "tcp/batcher.h"
 
+#include <utility>
+
 namespace simclock::tcp {
 namespace {
 
@@ -30,19 +32,36 @@ uint32_t Batcher::room_in_block(uint32_t block_size, bool may_add_block) const {
 }
 
 void Batcher::on_write(uint32_t count, uint32_t block_size, uint32_t largest_peer_window, bool goes_on) {
-  if (last() < block_size) {
-    (later_ ? later_->back() : first_) += count;
-  } else {
-    if (!later_) {
-      later_ = std::make_unique<std::deque<uint16_t>>();
-    }
-    later_->push_back(count);
-  }
   unpushed_ += count;
-  if (!goes_on || unpushed_ > largest_peer_window / 2) {
+  const bool pushes = !goes_on || unpushed_ > largest_peer_window / 2;
+  if (last() >= block_size) {
+    if (!later_) {
+      later_ = std::make_unique<std::deque<Block>>();
+    }
+    later_->emplace_back();
+  }
+  if (later_) {
+    later_->back().size += count;
+    later_->back().is_pushed = pushes;
+  } else {
+    first_ += count;
+    is_first_pushed_ = pushes;
+  }
+  if (pushes) {
     unpushed_ = 0;
   } else {
     burst_ = later_ ? Burst::kNothing : Burst::kOneBatch;
+  }
+}
+
+void Batcher::on_full_buffer() {
+  if (std::exchange(unpushed_, 0) == 0) {
+    return;
+  }
+  if (later_) {
+    later_->back().is_pushed = true;
+  } else {
+    is_first_pushed_ = true;
   }
 }
 
@@ -50,9 +69,11 @@ uint32_t Batcher::take_from_second(uint32_t most) {
   if (!later_) {
     return 0;
   }
-  const uint32_t count = std::min<uint32_t>(most, later_->front());
-  later_->front() -= count;
-  if (later_->front() == 0) {
+  Block& second = later_->front();
+  const uint32_t count = std::min<uint32_t>(most, second.size);
+  second.size -= count;
+  if (second.size == 0) {
+    is_first_pushed_ |= second.is_pushed;
     later_->pop_front();
   }
   if (later_->empty()) {
@@ -99,6 +120,7 @@ bool Batcher::on_sent(uint32_t size) {
   // Options shorten a segment, so one may span two blocks.
   while (later_ && size >= first_) {
     size -= first_;
+    is_first_pushed_ = false;
     first_ = take_from_second(UINT16_MAX);
   }
   first_ -= size;

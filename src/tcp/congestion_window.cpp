@@ -53,9 +53,11 @@ void CongestionWindow::grow(const Feedback& feedback) {
   if (for_slow_start == feedback.delivered) {
     return;
   }
-  const uint32_t cost = algorithm().cost_of_growth(feedback, size_);
+  Feedback rest = feedback;
+  rest.delivered -= for_slow_start;
+  const uint32_t cost = algorithm().cost_of_growth(rest, size_);
   // Credit that was earned at a higher cost buys one segment, not a burst.
-  credit_ = std::min(credit_, cost) + feedback.delivered - for_slow_start;
+  credit_ = std::min(credit_, cost) + rest.delivered;
   size_ += credit_ / cost;
   credit_ %= cost;
 }

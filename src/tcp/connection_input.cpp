@@ -5,6 +5,7 @@ namespace simclock::tcp {
 
 void Connection::on_segment(Instant now, const Segment& segment, bool has_memory) {
   ++totals_.segments_in;
+  const bool ends_handshake = state_ == State::kSynReceived;
   switch (state_) {
     case State::kClosed:
       return;
@@ -23,8 +24,13 @@ void Connection::on_segment(Instant now, const Segment& segment, bool has_memory
   if (has_memory) {
     receiver_.reopen_window();
   }
-  if (screen(now, segment) && on_ack(now, segment) && segment.end() != segment.sequence) {
-    has_memory || segment.payload.empty() ? on_data(now, segment) : receiver_.on_lack_of_memory();
+  if (screen(now, segment) && on_ack(now, segment)) {
+    if (!ends_handshake && segment.payload.size() < receiver_.acks().full_size()) {
+      receiver_.window().note_echo(segment.timestamp_echo);
+    }
+    if (segment.end() != segment.sequence) {
+      has_memory || segment.payload.empty() ? on_data(now, segment) : receiver_.on_lack_of_memory();
+    }
   }
   flush(now);
 }
@@ -92,9 +98,6 @@ bool Connection::on_ack(Instant now, const Segment& segment) {
   }
   last_heard_at_ = now;
   retries_ = soft_error_ = 0;
-  if (segment.payload.size() < receiver_.acks().full_size()) {
-    receiver_.window().note_echo(segment.timestamp_echo);
-  }
   sender_.on_ack(now, segment, echoed_at(now, segment), terms_);
   if (is_send_shut_ && state_ != State::kFinWait2 && sender_.is_fin_acknowledged()) {
     on_fin_acknowledged(now);

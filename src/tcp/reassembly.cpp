@@ -17,11 +17,14 @@ uint32_t bytes_in(std::span<const Range> ranges) {
 
 }  // namespace
 
-void Reassembly::add(Range range) {
+void Reassembly::add(Range range, uint32_t largest_record) {
   const auto first = std::ranges::lower_bound(ranges_, range.begin, {}, &Range::end);
   const auto last = std::ranges::upper_bound(first, ranges_.end(), range.end, {}, &Range::begin);
   if (first != last && first->contains(range)) {
     note_duplicate(range);
+  } else if (first == last || first->begin > range.begin ||
+             range.end - *std::prev(record_starts_.upper_bound(range.begin)) > largest_record) {
+    record_starts_.insert(range.begin);
   }
   const Range stretch = std::accumulate(first, last, range, joined);
   bytes_ += stretch.size() - bytes_in({first, last});
@@ -54,6 +57,13 @@ Sequence Reassembly::advance(Sequence next) {
     boost::remove_erase_if(recent_, [&](Range old) { return old.end <= next; });
   }
   return next;
+}
+
+std::optional<Sequence> Reassembly::take_record_before(Sequence next) {
+  if (record_starts_.empty() || *record_starts_.begin() >= next) {
+    return std::nullopt;
+  }
+  return record_starts_.extract(record_starts_.begin()).value();
 }
 
 void Reassembly::report(Segment& segment, uint32_t most_blocks) const {

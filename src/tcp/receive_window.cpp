@@ -8,14 +8,19 @@ namespace {
 
 constexpr uint32_t kMaxBuffer = 6 << 20;
 constexpr uint32_t kWhole = 256;
+constexpr uint32_t kUsualSize = kEthernetMtu - kIpHeaderBytes - kHeaderBytes - kTimestampOptionBytes;
+constexpr uint32_t kPage = 4096;
 
-// Linux charges the buffer for a packet's whole allocation. A VM's NIC adds whole pages for the rest of a jumbo frame.
+// A VM's NIC adds whole pages for the rest of a jumbo frame.
+uint32_t further_pages(uint32_t size) {
+  const bool is_jumbo = size > kUsualSize + kTimestampOptionBytes && size < kLargestMtu;
+  return is_jumbo ? (size - kUsualSize + kPage - 1) / kPage : 0;
+}
+
+// Linux charges the buffer for a packet's whole allocation.
 uint32_t memory_for_segment(uint32_t size) {
   constexpr uint32_t kOverhead = 728;
-  constexpr uint32_t kUsualSize = kEthernetMtu - kIpHeaderBytes - kHeaderBytes - kTimestampOptionBytes;
-  constexpr uint32_t kPage = 4096;
-  const bool is_jumbo = size > kUsualSize + kTimestampOptionBytes && size < kLargestMtu;
-  return kOverhead + (is_jumbo ? kUsualSize + (size - kUsualSize + kPage - 1) / kPage * kPage : size);
+  return kOverhead + (further_pages(size) > 0 ? kUsualSize + further_pages(size) * kPage : size);
 }
 
 uint32_t clamped(uint32_t window, const Options& options) {
@@ -57,11 +62,18 @@ uint64_t ReceiveWindow::payload_share() const {
 }
 
 // A segment that is joined to the one before it needs no record of its own.
-uint32_t ReceiveWindow::free_beside(uint32_t held) const {
+uint32_t ReceiveWindow::free_beside(Held held) const {
   constexpr uint64_t kRecordBytes = 256;
-  const uint64_t joined = held - std::min<uint32_t>(held, segment_size_);
-  const uint32_t used = held - joined * kRecordBytes / memory_for_segment(segment_size_);
-  return capacity_ - std::min(used, capacity_);
+  const uint64_t joined = held.bytes - std::min<uint64_t>(held.bytes, uint64_t{held.records} * segment_size_);
+  const uint64_t memory =
+      (uint64_t{held.bytes} * memory_for_segment(segment_size_) - joined * kRecordBytes) / segment_size_;
+  return capacity_ - std::min<uint64_t>(memory * payload_share() / kWhole, capacity_);
+}
+
+uint16_t ReceiveWindow::largest_record() const {
+  constexpr uint32_t kMostPieces = 18;
+  return std::min(kMostPieces / (1 + further_pages(segment_size_)), uint32_t{UINT16_MAX} / segment_size_) *
+         segment_size_;
 }
 
 void ReceiveWindow::make_room_for(uint64_t payload, const Options& options) {
@@ -74,7 +86,7 @@ void ReceiveWindow::make_room_for(uint64_t payload, const Options& options) {
   ramp_ = std::min(ramp_, limit_);
 }
 
-bool ReceiveWindow::on_data(uint32_t size, uint32_t held) {
+bool ReceiveWindow::on_data(uint32_t size, Held held) {
   constexpr uint32_t kLeastToGrow = 128;
   const uint32_t most = std::min(limit_, free_beside(held));
   if (size < kLeastToGrow || ramp_ >= most) {
@@ -121,7 +133,7 @@ void ReceiveWindow::on_read(Instant now, uint32_t count, uint32_t unread, const 
   round_start_ = now;
 }
 
-uint32_t ReceiveWindow::available(uint32_t held, uint32_t full_size) const {
+uint32_t ReceiveWindow::available(Held held, uint32_t full_size) const {
   const uint32_t unit = 1U << scale_;
   const uint32_t free = is_filling(held) ? free_beside(held) & -unit : free_beside(held);
   if (is_filling(held) && (free < capacity_ / 16 || free < full_size)) {

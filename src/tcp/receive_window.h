@@ -11,6 +11,12 @@ namespace simclock::tcp {
 // How much the peer may send: a share of the buffer, which grows to suit what the program reads in a round trip.
 class ReceiveWindow {
  public:
+  // All that the buffer holds.
+  struct Held {
+    uint32_t bytes = 0;
+    uint32_t records = 0;
+  };
+
   // The scale to offer, and the window to put in a SYN.
   static uint8_t scale_for(const Options& options);
   static uint16_t initial_size(const Options& options, uint32_t segment_size);
@@ -18,8 +24,8 @@ class ReceiveWindow {
   void start(uint32_t offered, const Options& options, const Terms& terms);
   void on_established(Instant now) { round_start_ = now; }
   void apply(const Options& options);
-  // `held` is all that the buffer holds now. True if the window has opened further.
-  bool on_data(uint32_t size, uint32_t held);
+  // True if the window has opened further.
+  bool on_data(uint32_t size, Held held);
   // Only the first segment to echo a timestamp tells the round trip.
   void add_round_trip(Duration sample, uint32_t echo);
   // A segment that is not full tells nothing.
@@ -29,8 +35,10 @@ class ReceiveWindow {
   void on_read(Instant now, uint32_t count, uint32_t unread, const Options& options);
 
   // What there is room for, in whole units of the scale. It stays zero until it is worth a segment.
-  [[nodiscard]] uint32_t available(uint32_t held, uint32_t full_size) const;
-  [[nodiscard]] bool is_filling(uint32_t held) const { return free_beside(held) < limit_ / 2; }
+  [[nodiscard]] uint32_t available(Held held, uint32_t full_size) const;
+  [[nodiscard]] bool is_filling(Held held) const { return free_beside(held) < limit_ / 2; }
+  // Linux joins segments into records of up to this many bytes.
+  [[nodiscard]] uint16_t largest_record() const;
   [[nodiscard]] uint32_t buffer_size() const { return buffer_size_; }
   [[nodiscard]] uint32_t limit() const { return limit_; }
   [[nodiscard]] uint32_t ramp() const { return ramp_; }
@@ -40,7 +48,7 @@ class ReceiveWindow {
  private:
   // How much of a buffer is payload, in 256ths.
   [[nodiscard]] uint64_t payload_share() const;
-  [[nodiscard]] uint32_t free_beside(uint32_t held) const;
+  [[nodiscard]] uint32_t free_beside(Held held) const;
   void make_room_for(uint64_t payload, const Options& options);
 
   uint32_t buffer_size_ = kDefaultReceiveBuffer;

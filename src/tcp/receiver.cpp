@@ -1,5 +1,7 @@
 #include "tcp/receiver.h"
 
+#include <utility>
+
 namespace simclock::tcp {
 namespace {
 
@@ -15,7 +17,17 @@ void Receiver::start(Range offered, const Options& options, const Terms& terms) 
 
 void Receiver::discard() {
   buffer_.clear();
+  first_record_ = 0;
   reassembly_.reset();
+}
+
+ReceiveWindow::Held Receiver::held() const {
+  ReceiveWindow::Held held{unread(), unread() > 0 ? (unread() - 1) / window_.largest_record() + 1 : 0};
+  if (reassembly_) {
+    held.bytes += reassembly_->bytes();
+    held.records += reassembly_->records();
+  }
+  return held;
 }
 
 Reassembly& Receiver::reassembly() {
@@ -36,10 +48,10 @@ bool Receiver::on_data(Instant now, const Segment& segment, const Terms& terms, 
   const bool is_early = segment.sequence > next_;
   uint32_t uncharged = 0;
   if (is_early) {
-    // Linux grows the window before it charges the buffer for a segment that begins a block.
-    const size_t blocks = reassembly().holes();
+    // Linux grows the window before it charges the buffer for a segment that begins a record.
+    const size_t records = reassembly().records();
     take_early(segment);
-    uncharged = reassembly_->holes() > blocks ? segment.payload.size() : 0;
+    uncharged = reassembly_->records() > records ? segment.payload.size() : 0;
   } else {
     take_in_order(segment);
     if (!segment.payload.empty()) {
@@ -51,8 +63,12 @@ bool Receiver::on_data(Instant now, const Segment& segment, const Terms& terms, 
   if (has_holes()) {
     acks_.on_data_beside_holes(terms.sack);
   }
+  ReceiveWindow::Held charged = held();
+  if (uncharged > 0) {
+    charged = {charged.bytes - uncharged, charged.records - 1};
+  }
   // Without SACK, a changed window would keep the peer from seeing a duplicate.
-  if ((terms.sack || !is_early) && window_.on_data(segment.payload.size(), held() - std::min(uncharged, held()))) {
+  if ((terms.sack || !is_early) && window_.on_data(segment.payload.size(), charged)) {
     acks_.on_window_growth();
   }
   return unread() != before;
@@ -76,11 +92,27 @@ void Receiver::take_in_order(const Segment& segment) {
       acks_.demand();
     }
   }
-  buffer_.commit(next_ - before - (has_fin_ ? 1 : 0));
+  const Sequence end = next_ - (has_fin_ ? 1U : 0U);
+  Sequence reached = std::min(before + fresh.size(), end);
+  make_readable(reached - before);
+  while (const auto start = reassembly_ ? reassembly_->take_record_before(end) : std::nullopt) {
+    if (*start > reached) {
+      make_readable(*start - std::exchange(reached, *start));
+    }
+  }
+  make_readable(end - reached);
   if (has_fin_) {
     reassembly_.reset();
     acks_.owe();
   }
+}
+
+void Receiver::make_readable(uint32_t count) {
+  const uint32_t joined = first_record_ + count;
+  if (first_record_ == unread() && joined <= window_.largest_record()) {
+    first_record_ = joined;
+  }
+  buffer_.commit(count);
 }
 
 void Receiver::take_early(const Segment& segment) {
@@ -92,7 +124,7 @@ void Receiver::take_early(const Segment& segment) {
   if (early.fin && segment.end() > *early.fin + 1) {
     return;
   }
-  early.add({segment.sequence, segment.end()});
+  early.add({segment.sequence, segment.end()}, window_.largest_record());
   if (segment.has(kFin)) {
     early.fin = segment.end() - 1;
   }
@@ -148,7 +180,12 @@ Result<size_t> Receiver::peek(Sink& sink, size_t size, size_t offset) const {
 
 void Receiver::consume(Instant now, uint32_t count, const Options& options) {
   buffer_.drop_front(count);
-  window_.on_read(now, count, unread(), options);
+  // Linux reviews its buffer after each record, so the rest of a long read counts for the next round.
+  const uint32_t rest = count - std::min<uint32_t>(count, first_record_);
+  window_.on_read(now, count - rest, unread() + rest, options);
+  window_.on_read(now, rest, unread(), options);
+  first_record_ =
+      count < first_record_ ? first_record_ - count : std::min<uint32_t>(unread(), window_.largest_record());
   if (buffer_.empty()) {
     acks_.on_drained();
     if (!has_holes()) {

@@ -59,11 +59,12 @@ class Receiver {
 
  private:
   [[nodiscard]] uint32_t available() const { return window_.available(held(), acks_.full_size()); }
-  [[nodiscard]] uint32_t held() const { return unread() + (reassembly_ ? reassembly_->bytes() : 0); }
+  [[nodiscard]] ReceiveWindow::Held held() const;
   [[nodiscard]] bool has_holes() const { return reassembly_ && reassembly_->has_holes(); }
   Reassembly& reassembly();
   void take_in_order(const Segment& segment);
   void take_early(const Segment& segment);
+  void make_readable(uint32_t count);
 
   ByteRing buffer_;  // Unread bytes, and beyond them those that came early.
   std::unique_ptr<Reassembly> reassembly_;
@@ -72,6 +73,7 @@ class Receiver {
   Sequence window_end_;
   bool has_fin_ = false;
   bool lacks_memory_ = false;  // Until the program reads, or a segment finds memory.
+  uint16_t first_record_ = 0;  // How many of the unread bytes Linux would hold in it.
   AckPolicy acks_;
   ReceiveWindow window_;
 };

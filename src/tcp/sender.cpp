@@ -61,6 +61,7 @@ Result<size_t> Sender::write(Instant now, Source& source, size_t size, const Opt
   const uint32_t count = std::min<size_t>(size, batcher_.room_in_block(block_size, has_room));
   if (count == 0) {
     wants_room_ = true;
+    batcher_.on_full_buffer();
     return Errno{EAGAIN};
   }
   // Making room for the blocks that will follow saves copying this one.
@@ -195,7 +196,8 @@ void Sender::fill(const Transmission& transmission, Segment& segment) const {
     segment.payload = first;
     segment.payload_rest = second;
   }
-  segment.flags |= size != 0 && (offset + size == buffered() || batcher_.next_ends_batch()) ? kPsh : 0;
+  const bool pushes = offset + size == buffered() || (!transmission.copy_of && batcher_.pushes_next(size));
+  segment.flags |= size != 0 && pushes ? kPsh : 0;
   segment.flags |= size < transmission.range.size() ? kFin : 0;
   segment.flags |= recovery_ && recovery_->owes_reduction_notice() && !transmission.copy_of ? kCwr : 0;
 }

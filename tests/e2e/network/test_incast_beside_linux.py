@@ -38,15 +38,14 @@ def test_an_incast_whose_every_round_waits_for_a_probe(simclock):
     assert math.exp(ours - linuxs) == pytest.approx(1, abs=0.1)
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_drawn_incasts(simclock, seed):
-    """So few rounds leave something to chance, which is allowed for. `benchmarks/accuracy` has many more."""
-    chance = random.Random(seed)
+@pytest.mark.parametrize("draw", range(4))
+def test_drawn_incasts(simclock, draw):
+    """One run's rounds are not independent: its mean lies 8% from the next seed's, in either kind. So seeds are compared."""
+    chance = random.Random(draw)
     servers, size = chance.randint(4, 12), chance.randint(8000, 32000)
     queue = max(int(servers * size * chance.uniform(0.1, 0.4)), 20_000)
     rounds = 20_000_000 // (servers * size)
-    ours, linuxs = logs_of_rounds(
-        simclock, servers, size, queue, rounds, ("modelled", "free")[seed % 2], 9000 if seed == 3 else 1500
-    )
-    error = math.sqrt((statistics.variance(ours) + statistics.variance(linuxs)) / rounds)
-    assert abs(statistics.mean(ours) - statistics.mean(linuxs)) < max(math.log(1.1), 2 * error)
+    cpu, mtu = ("modelled", "free")[draw % 2], 9000 if draw == 3 else 1500
+    runs = [logs_of_rounds(simclock, servers, size, queue, rounds, cpu, mtu, seed) for seed in range(1, 17)]
+    ours, linuxs = (list(map(statistics.mean, kind)) for kind in zip(*runs))
+    assert abs(statistics.mean(ours) - statistics.mean(linuxs)) < math.log(1.1)

@@ -12,7 +12,7 @@ FLOW = str(BUILD / "benchmarks/flow")
 DEEP = {"bandwidth": "1Gbps", "queue": "4MB"}
 
 
-def time_over_linuxs(
+def our_times_and_linuxs(
     simclock,
     round_trip_us,
     link,
@@ -20,7 +20,6 @@ def time_over_linuxs(
     transfers=15,
     reorder=0,
     reader=(FLOW, "sink"),
-    typical=statistics.median,
     role="send",
 ):
     def scenario(kind):
@@ -36,8 +35,12 @@ def time_over_linuxs(
         return {"duration": "1h", "trace": "off", "network": network, "guests": guests}
 
     runs = [simclock.start(scenario(kind), cores=1) for kind in ("process", "vm")]
-    # Usually the median, as a rare timeout lasts as long as many transfers.
-    ours, linuxs = (typical(map(float, run.wait().stdout("sender").split())) for run in runs)
+    return [list(map(float, run.wait().stdout("sender").split())) for run in runs]
+
+
+def time_over_linuxs(*arguments, typical=statistics.median, **keys):
+    """Usually the median, as a rare timeout lasts as long as many transfers."""
+    ours, linuxs = map(typical, our_times_and_linuxs(*arguments, **keys))
     return ours / linuxs
 
 
@@ -70,8 +73,11 @@ def test_a_shallow_queue_before_a_reader_that_wakes_late(simclock, vm_kernel):
     """Half a microsecond decides which segment is lost, and Linux's own transfers lie 50% apart. So each has other jitter."""
     reader = [compile_c(simclock, LATE_READER)]
     link = {"bandwidth": "5Gbps", "queue": "20KB", "jitter": "2us"}
-    ratio = time_over_linuxs(simclock, 200, link, 3, transfers=21, reader=reader, typical=statistics.mean)
-    assert ratio == pytest.approx(1, abs=0.1)
+    times = our_times_and_linuxs(simclock, 200, link, 3, transfers=151, reader=reader)
+    # A timeout is left to chance in either kind, and lasts as long as fifteen transfers. So those are counted apart.
+    ours, linuxs = ([time for time in kind if time < 0.2] for kind in times)
+    assert statistics.mean(ours) == pytest.approx(statistics.mean(linuxs), rel=0.06)
+    assert abs(len(ours) - len(linuxs)) <= 3 * (2 * 151 - len(ours) - len(linuxs)) ** 0.5
 
 
 def test_single_paths_with_no_jitter_before_a_reader_that_wakes_late(simclock, vm_kernel):
@@ -97,7 +103,7 @@ def test_a_single_path_from_a_sender_with_the_usual_timer_slack(simclock, vm_ker
     assert ratio == pytest.approx(1, abs=0.1)
 
 
-@open_bug("the two receive buffers differ by a few kilobytes, so other segments meet the full queue")
+@open_bug("a VM's sender pays for a call when it reads its clock, so its transfer begins half a microsecond later")
 def test_a_transfer_whose_window_meets_the_edge_of_its_buffer(simclock, vm_kernel):
     with on_the_way():
         link = {"bandwidth": "5Gbps", "queue": "20KB", "latency": "101us"}

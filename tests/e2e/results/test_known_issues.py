@@ -31,11 +31,12 @@ TESTS_OF = {
         "mincore_shows_very_many_scattered_shared_pages_of_zeros",
         "these_uses_of_a_hole_in_memory_take_room",
     ],
-    "Background traffic": ["entries_that_have_shared_a_link_do_not_queue_again_after_a_faster_one"],
+    "Background traffic": ["small_packets_catch_up_with_the_traffic_on_a_long_path"],
     "TTLs": ["the_usual_ttl_runs_out", "a_router_says_that_a_ttl_ran_out"],
     "TCP": [
         "a_single_path_from_a_sender_with_the_usual_timer_slack",
         "a_transfer_whose_window_meets_the_edge_of_its_buffer",
+        "a_transfer_on_which_the_rounding_of_a_cube_root_decides",
     ],
     "Compose": [
         "a_read_only_second_place_shows_writes_beside_a_further_mount",
