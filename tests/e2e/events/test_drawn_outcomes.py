@@ -219,6 +219,12 @@ def test_each_reported_outcome_is_what_the_guests_saw(simclock, kind, draw):
             for each in summary["events"]
             if each["at_ns"] // SLOT == slot and each["action"] == action.replace("guest", "set")
         ]
+        if action == "exec":
+            # A pause puts it off, and it is listed when it ran.
+            listed = [each for each in summary["events"] if f"`echo exec {slot}`" in each["text"]]
+            for each in listed:
+                ran_in = each["at_ns"] // SLOT
+                assert all((str(slot),) in seen.said(name, "exec", ran_in, ran_in + 1) for name in each["guests"])
         if action in ("partition", "link"):
             is_whole, did_something = check_cut(seen, event, slot, listed)
         else:
