@@ -10,4 +10,4 @@
 
 **Test:** `Additions.ThatAChangedClusterFileLacksAreNotEvenCalled`.
 
-**Failed tries and cost:** we meant to leave added hosts out with the unchanged file too. But `resume` into a new folder cannot do without `--cluster`, and additions are promised to be remembered: `test_resume_knows_of_added_and_drained_hosts` has needed that since 0.9.0. So the run's own last file leaves nobody out.
+**Failed tries and cost:** we meant to leave added hosts out with the unchanged file too. But `resume` into a new folder cannot do without `--cluster`, and additions are promised to be remembered: `test_resume_knows_of_added_and_drained_hosts` has needed that since 0.9.0. So the run's own last file left nobody out, until [that guess went wrong too](bug-resume-guessed-whether-its-file-had-changed.md).

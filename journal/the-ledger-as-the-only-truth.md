@@ -56,3 +56,4 @@ The hosts' data is of format 7. A vote is about 50 bytes longer for each host. A
 | Several rolled-back disks under `cpu: measured` | They can take both copies of the checkpoint, and the run cannot be repeated. |
 
 One trial of `shrink` once got "Connection reset by peer" from its new agent. A program that is replaced under its command gives nearly that, but also prints "cannot start", which that trial did not. It is still unexplained.
+A second reading ruled out OpenSSL's stale errors, which each call clears, and an agent that is merely slow, since its socket listens before it starts. An agent that a signal ends before it has accepted would give just that, and say nothing.

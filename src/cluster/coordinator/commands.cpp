@@ -152,6 +152,9 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   const bool is_hint = invocation.cluster_file.empty() && summary.cluster_file_is_hint;
   if (is_hint) {
     site.take_file_as_hint();
+    invocation.observer.on_news(
+        fmt::format("the run keeps its own hosts, racks and copies; to take those of {}, name it with --cluster",
+                    summary.cluster_file));
   }
   std::vector<Contact> surveyed =
       site.survey_to_resume(resumption.is_by_deputy || is_hint ? Site::Lineup::kOfLedger

@@ -54,6 +54,7 @@ def test_the_file_of_a_command_that_only_reads_changes_no_later_resume(simclock,
     resumed = by_folder(rig, "resume", read)
     check_result(simclock, resumed, copies=3)
     assert [(host["rack"], host["state"]) for host in resumed.hosts] == [(rack, "member") for rack in "abc"]
+    assert "keeps its own hosts, racks and copies" in resumed.said
 
 
 @pytest.mark.parametrize("cpu", ["modelled", "measured"])
