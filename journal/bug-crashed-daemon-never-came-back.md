@@ -6,8 +6,9 @@
 
 **Cause:** only processes that still ran were marked as crashed, and the command's timer knew nothing of crashes.
 
-**Fix:** a crash that hits only what processes have left behind starts the guest's process again, if it has just one. The command waits for the crash to end.
+**Fix:** the end of a crash starts each process again that had a living descendant. The command waits for the crash to end.
 
 **Test:** tests/e2e/events/test_crashes_of_daemons.py.
 
-**Failed tries and cost:** a daemon of a guest with several processes stays down, and has an expected failure. We first started every ended one again. A tester showed that a repeated set-up then put back what the crash had lost. A VM's init does not say whose descendants remain.
+**Failed tries and cost:** we first started every ended one again. A tester showed that a repeated set-up then put back what the crash had lost. 0.11.0 then started only a guest's sole process, even for the daemon of an `exec`.
+A VM's init cannot tell whose an orphan is once that has called `setsid`, so the VM's kernel now keeps each task's family, in families.c. That also gives a daemon's output to the process that left it. Before, it spoke for all of a VM's processes.

@@ -18,5 +18,12 @@ Init now looks at the process each millisecond. Once all its threads sleep, and 
 Both kinds of guest can see that, where a VM's init cannot see a handler's return. The test is `test_a_process_that_has_slept_since_its_handler_has_survived_the_signal`.
 The cost is that a program which sleeps between its handler and its death, as a shell does whose trap waits for a command, now fails the run.
 
-A process that only computes until it dies is still excused. It makes the same calls as Python does when it runs a handler late, so no rule can tell the two apart.
-`test_a_process_that_has_computed_since_its_handler_has_survived_the_signal` is expected to fail.
+## A process that never sleeps again
+One that only computed until it aborted was still excused. We had thought that it makes the same calls as Python does when it runs a handler late.
+
+We first ended the excuse at the handler's return, for the signals that a program brings on itself, such as `SIGABRT` and `SIGSEGV`. That failed the tested case of Python.
+But the calls do differ. A program that puts off dying takes its handler away, and then sends the signal. An `abort` or a fault meets the handler a second time.
+So such a signal is spent once its handler has returned, and has then been called again or was gone already. Both kernels remember that handler's frame, and watch for its `sigreturn`.
+
+Looking at the signal mask would not have done. Redis and `faulthandler` use `SA_NODEFER`, so theirs never shows a handler, and an `abort` may come before the first look.
+The test is `test_a_process_that_has_computed_since_its_handler_has_survived_the_signal`. The cost is that a late handler of an event's `SIGABRT` that calls `abort` now fails the run.

@@ -21,9 +21,11 @@ Each process first gets a part: client, server or helper. A client must have rep
 A queue's worker answers nobody, so without `from` a guest that a client starts `after` is a server too. With `from` it is not, since a reader may start after a writer that the check names.
 
 ## What cannot be told
-Each of these sound runs has the same records as one that hides a failure, so it fails, and an `expect` says which it is.
+Each of these sound runs has the same records as one that hides a failure, so it fails. An `expect` or a report says which it is.
 
 - An `exec` that never ran may be a chore or an audit. Only the text of its command differs.
+- A silent client that catches `SIGTERM`, `SIGINT` or `SIGQUIT`, and later exits with 0, may have finished or have left. `trap 'exit 0' QUIT; sleep 30; audit` and `trap true QUIT; sleep 30` both exit when the sleep ends.
+  A grace of 10 s was weighed, and would pass the first. A client that ignores the signal has finished.
 - A silent `warn` process that has answered nobody may be an idle server or a client that hangs.
 
 ## The check

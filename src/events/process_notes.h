@@ -37,6 +37,9 @@ struct StageNote {
 
 // That the guest has answered another as a server does, for the first time. Releases up to 0.11.0 did not note it.
 inline constexpr std::string_view kServingNote = "serving";
+// Nor these.
+inline constexpr std::string_view kPauseNote = "pause begins";
+inline constexpr std::string_view kResumeNote = "pause ends";
 
 // Whose the output that follows on a stream is. At first it is that of process 0, in strand 0.
 struct WriterNote {

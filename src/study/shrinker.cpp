@@ -73,9 +73,42 @@ void escape_dollars(DocumentNode& node) {
   std::ranges::for_each(node.children, escape_dollars);
 }
 
-Schedule audits_in(Schedule events) {
-  std::erase_if(events, [](const DocumentNode& event) { return event.find("exec") == nullptr; });
+// Of `exec` events, as they are written.
+using Commands = std::set<std::string>;
+
+// Empty for any other event.
+std::string command_of(const DocumentNode& event) {
+  const DocumentNode* command = event.find("command");
+  return command == nullptr ? "" : scenario::write_scenario(scenario::map_of_nodes("", {*command}));
+}
+
+Schedule events_with(const Commands& commands, Schedule events) {
+  std::erase_if(events, [&](const DocumentNode& event) { return !commands.contains(command_of(event)); });
   return events;
+}
+
+// The smallest first. Of many commands, only those that have one, lack one, or have all.
+std::vector<Commands> choices_of_commands(const Schedule& events) {
+  constexpr size_t kMostToCombine = 6;
+  Commands all;
+  std::ranges::transform(events, std::inserter(all, all.end()), command_of);
+  all.erase("");
+  std::vector<Commands> choices;
+  for (const std::string& command : all) {
+    if (all.size() > kMostToCombine) {
+      choices.emplace_back(all).erase(command);
+    } else {
+      for (Commands earlier : std::vector(choices)) {
+        choices.emplace_back(std::move(earlier)).insert(command);
+      }
+    }
+    choices.push_back({command});
+  }
+  if (all.size() > kMostToCombine) {
+    choices.push_back(all);
+  }
+  std::ranges::stable_sort(choices, {}, &Commands::size);
+  return choices;
 }
 
 // What must stay wrong. A check that fails only because the run has broken down in another way does not count.
@@ -106,6 +139,10 @@ class Failure {
   [[nodiscard]] bool is_in(const Summary& summary) const {
     const std::vector<std::string> signs = signs_in(summary);
     return std::ranges::all_of(signs_, [&](const std::string& sign) { return std::ranges::count(signs, sign) > 0; });
+  }
+  // And no other has taken its place.
+  [[nodiscard]] bool is_gone_from(const Summary& summary) const {
+    return check_.empty() ? summary.status == "completed" : summary.checks.at(check_).passed;
   }
 
  private:
@@ -144,7 +181,7 @@ class Shrinker {
                trials_.most_at_once());
     warm_up();
     confirm();
-    keeps_audits_ = needs_audits();
+    audits_ = find_audits();
     for (size_t next = 0, idle = 0; idle < kSimplifications.size() && shrinking_.interrupts() == 0; ++next) {
       const Simplification& way = kSimplifications[next % kSimplifications.size()];
       for (++idle; try_first(way.doing, way.propose(schedule_, scenario_)); idle = 1) {
@@ -203,16 +240,23 @@ class Shrinker {
   }
 
   // A check may want what an `exec` prints. Without that it fails too, and in the same way, but for no fault.
-  bool needs_audits() {
-    const auto fails_with = [&](const Schedule& events) {
+  // The audits are the fewest commands with which alone it passes.
+  Commands find_audits() {
+    const std::vector<Commands> choices = choices_of_commands(schedule_);
+    const auto fails = [&](size_t, const Summary& summary) {
       ++runs_;
-      return trials_
-          .find_first({1, [&](size_t) { return text_with(events); },
-                       [&](size_t, const Summary& summary) { return failure_.is_in(summary); }})
-          .has_value();
+      return failure_.is_in(summary);
     };
-    const Schedule audits = audits_in(schedule_);
-    return !audits.empty() && audits.size() < schedule_.size() && fails_with({}) && !fails_with(audits);
+    if (choices.empty() || !trials_.find_first({1, [&](size_t) { return text_with({}); }, fails})) {
+      return {};
+    }
+    const auto passes = [&](size_t, const Summary& summary) {
+      ++runs_;
+      return failure_.is_gone_from(summary);
+    };
+    const auto text_of = [&](size_t choice) { return text_with(events_with(choices[choice], schedule_)); };
+    const auto found = trials_.find_first({choices.size(), text_of, passes});
+    return found ? choices[*found] : Commands{};
   }
 
   // Takes the first that keeps the failure, and returns whether there was one.
@@ -224,7 +268,8 @@ class Shrinker {
     };
     std::set<uint64_t> begun;
     const auto text_of = [&](size_t edit) -> std::optional<std::string> {
-      if (keeps_audits_ && text_with(audits_in(edited(edit))) != text_with(audits_in(schedule_))) {
+      if (!audits_.empty() &&
+          text_with(events_with(audits_, edited(edit))) != text_with(events_with(audits_, schedule_))) {
         return std::nullopt;
       }
       std::string text = text_with(edited(edit));
@@ -244,7 +289,7 @@ class Shrinker {
         report(doing);
       }
       const bool is_kept =
-          failure_.is_in(summary) && (!keeps_audits_ || summary.missed_events <= summary_.missed_events);
+          failure_.is_in(summary) && (audits_.empty() || summary.missed_events <= summary_.missed_events);
       if (!is_kept) {
         harmless_.insert(hash64(as_view(text_with(edited(edit)))));
       }
@@ -274,7 +319,7 @@ class Shrinker {
   std::vector<Instant> cues_;
   Trials trials_;
   std::set<uint64_t> harmless_;  // The scenarios that have been run and did not fail so.
-  bool keeps_audits_ = false;
+  Commands audits_;
   size_t runs_ = 0;
   WallTime began_ = WallClock::now();
   WallTime reported_at_ = began_;

@@ -13,6 +13,7 @@ namespace {
 
 namespace fs = std::filesystem;
 using Kind = scenario::Check::Kind;
+using Reduction = scenario::Metric::Reduction;
 using Silence = records::Witnesses::Silence;
 
 constexpr const char* kUnfinished = "the run did not reach its end";
@@ -63,6 +64,20 @@ class Judge {
     return {true, fact};
   }
 
+  // A command that events run again and again on a guest is one series, with one first and one last figure.
+  [[nodiscard]] bool is_superseded(records::Basis::Writer writer, const records::Heard& heard,
+                                   Reduction reduction) const {
+    const std::vector<scenario::Process>& specs = scenario_.guests[writer.first].processes;
+    const auto is_exec = [&](uint32_t process) {
+      return process < specs.size() && specs[process].role == scenario::Process::Role::kExec;
+    };
+    const Instant own = heard.at(writer.first).at(writer.second);
+    return is_exec(writer.second) && std::ranges::any_of(heard.at(writer.first), [&](const auto& other) {
+             return (reduction == Reduction::kLast ? other.second > own : other.second < own) && is_exec(other.first) &&
+                    specs[other.first].arguments == specs[writer.second].arguments;
+           });
+  }
+
   Summary::Check check_metric(const scenario::Check& check) {
     if (measured_.figures.empty()) {
       measured_ =
@@ -77,28 +92,33 @@ class Judge {
     }
     const records::Basis& basis = measured_.bases.at(name);
     std::vector<std::pair<std::string, long double>> unshown;
-    for (const auto& [guest, own] : basis.own_figures) {
-      unshown.emplace_back(name + " of " + run_.name_of(guest), own);
-    }
+    const auto metric = std::ranges::find(scenario_.metrics, name, &scenario::Metric::name);
+    const auto add_own = [&](const auto& figures, const char* suffix) {
+      for (const auto& [writer, own] : figures) {
+        if (!is_superseded(writer, basis.heard, metric->reduction)) {
+          unshown.emplace_back(name + " of " + run_.name_of(writer.first) + suffix, own);
+        }
+      }
+    };
+    add_own(basis.own_figures, "");
     if (basis.with_later_numbers) {
       unshown.emplace_back(name + kWithLaterMatches, *basis.with_later_numbers);
     }
-    for (const auto& [guest, own] : basis.own_later_figures) {
-      unshown.emplace_back(name + " of " + run_.name_of(guest) + kWithLaterMatches, own);
-    }
+    add_own(basis.own_later_figures, kWithLaterMatches);
     for (const auto& [subject, value] : unshown) {
       if (auto hidden = hold_to_bounds(check, subject, value); !hidden.passed) {
         return hidden;
       }
     }
-    const auto metric = std::ranges::find(scenario_.metrics, name, &scenario::Metric::name);
     if (!metric->from_all && metric->from.empty()) {
       return {false, "the metric " + name + " has no guest to read"};
     }
-    const bool counts = metric->reduction == scenario::Metric::Reduction::kCount;
-    if (const auto missing =
-            witnesses_.find_missing(metric->from, basis.heard, counts ? Silence::kIsAnAnswer : Silence::kSaysNothing)) {
+    const Silence silence = metric->reduction == Reduction::kCount ? Silence::kIsAnAnswer : Silence::kSaysNothing;
+    if (const auto missing = witnesses_.find_missing(metric->from, basis.heard, silence)) {
       return {false, *missing + " gave no number" + kNeverFinished};
+    }
+    if (const auto unflushed = witnesses_.find_unflushed(metric->from, basis.heard, silence)) {
+      return {false, *unflushed + " did not flush its output" + kNeverFinished};
     }
     return basis.omission.empty() ? outcome : Summary::Check{false, basis.omission};
   }

@@ -13,6 +13,7 @@
 #include "network/link_history.h"
 #include "network/partitions.h"
 #include "records/format/interval.h"
+#include "scenario/events/holds.h"
 #include "scenario/longest_journey.h"
 
 namespace simclock::cluster {
@@ -125,7 +126,7 @@ class Outliner {
     for (const Happening& happening : happenings_) {
       tracks[happening.cued.cue].push_back({happening.cued ? happening.cued.delay : happening.at - kStart,
                                             happening.meaning, happening.numbering,
-                                            journey.time() + slack_of(scenario_)});
+                                            journey.time() + slack_of(scenario_), happening.is_idle});
       if (happening.settings != nullptr) {
         journey.add(happening.guest, happening.settings->values);
       }
@@ -145,6 +146,7 @@ class Outliner {
     const scenario::SettingsChange* settings = nullptr;
     GuestId guest = 0;  // Whose settings they are.
     const scenario::LinkChange* link_change = nullptr;
+    bool is_idle = false;
   };
 
   template <class... Parts>
@@ -181,11 +183,14 @@ class Outliner {
 
   void add_guest(GuestId id) {
     const scenario::Guest& guest = scenario_.guests[id];
+    scenario::Holds holds;
     for (const GuestEvent& event : guest.events) {
       const uint64_t meaning = hash_of(id, event.kind, meaning_of(guest, event));
       if (event.kind != Kind::kRelease) {
         happenings_.push_back({event.at, event.cued, meaning, hash_of(without_occurrence(event)),
                                event.kind == Kind::kSet ? &scenario_.changes[event.value] : nullptr, id});
+        happenings_.back().is_idle =
+            event.is_outage() && !event.cued && event.pick == scenario::kNoPick && !holds.apply(event);
       }
       // A forecast keeps such an event by its place from the end.
       if (event.cued && events::is_forecast(scenario_, event)) {
@@ -295,12 +300,15 @@ std::map<CueId, Step> ScenarioOutline::partings(const Tracks& others, bool minds
   const auto are_alike = [&](const Step& one, const Step& two) {
     return one.after == two.after && one.meaning == two.meaning && (!minds_numbering || one.numbering == two.numbering);
   };
-  const auto steps_of = [](const Tracks& tracks, CueId cue) {
-    return tracks.contains(cue) ? std::span(tracks.at(cue)) : std::span<const Step>();
+  const auto steps_of = [&](const Tracks& tracks, CueId cue) {
+    std::vector<Step> steps = tracks.contains(cue) ? tracks.at(cue) : std::vector<Step>();
+    std::erase_if(steps, [&](const Step& step) { return step.is_idle && !minds_numbering; });
+    return steps;
   };
   std::map<CueId, Step> found;
   for (const Tracks* tracks : {&tracks_, &others}) {
-    for (const auto& [cue, steps] : *tracks) {
+    for (const auto& [cue, all] : *tracks) {
+      const std::vector<Step> steps = steps_of(*tracks, cue);
       const auto first =
           std::ranges::mismatch(steps, steps_of(tracks == &others ? tracks_ : others, cue), are_alike).in1;
       if (first != steps.end()) {

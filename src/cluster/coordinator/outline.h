@@ -42,6 +42,8 @@ class ScenarioOutline {
     uint64_t meaning = 0;
     uint64_t numbering = 0;  // What the state calls it, which other events may shift.
     Duration foresight{};    // How far past a checkpoint its state may reach, on the links as they were before it.
+    // It lies inside another kill or pause. A scenario leaves it out, unless the run decides some hold of that guest.
+    bool is_idle = false;
 
     auto operator<=>(const Step&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
   };

@@ -24,6 +24,9 @@ using Stage = events::StageNote::Stage;
 constexpr Duration kStartJitter = 100us;
 // No run waits for a server, so one may end while that is still obeying its `stop`. This is Docker's grace.
 constexpr Duration kTimeToLeave = 10s;
+// A program brings these on itself, so a death by one needs no event to explain it.
+constexpr std::array kOwnSignals{SIGABRT, SIGSEGV, SIGBUS,  SIGFPE,    SIGILL,  SIGTRAP, SIGSYS,
+                                 SIGPIPE, SIGALRM, SIGPROF, SIGVTALRM, SIGXCPU, SIGXFSZ, SIGIO};
 // These ask a process to leave, which may take it any time.
 constexpr std::array kRequestsToLeave{SIGTERM, SIGINT, SIGQUIT};
 
@@ -88,6 +91,7 @@ void Services::schedule(size_t process, Instant earliest) {
 }
 
 void Services::power_off() {
+  note_who_defies_stop();
   set_paused(false);
   for (size_t process = 0; process < services_.size(); ++process) {
     Service& service = services_[process];
@@ -95,7 +99,9 @@ void Services::power_off() {
       note_stage(process, Stage::kCut);
     }
     const Restarts before = service.restarts;
-    service = {.failure_to_mend = service.failure_to_mend};
+    service = {.has_defied_stop = service.has_defied_stop,
+               .failure_to_tell = service.failure_to_tell,
+               .failure_to_mend = service.failure_to_mend};
     service.restarts.own_failures = before.own_failures;
     service.restarts.last_own_failure = before.last_own_failure;
   }
@@ -109,6 +115,9 @@ void Services::power_off() {
 }
 
 void Services::set_paused(bool paused) {
+  if (paused != (paused_at_ != kNever)) {
+    note_for_checks(paused ? events::kPauseNote : events::kResumeNote);
+  }
   if (paused_at_ != kNever) {
     paused_for_ += init_.now() - paused_at_;
     resumed_at_ = init_.now();
@@ -179,7 +188,16 @@ void Services::release(Instant earliest) {
   }
 }
 
+void Services::note_who_defies_stop() {
+  for (size_t process = 0; process < services_.size(); ++process) {
+    Service& service = services_[process];
+    service.has_defied_stop |=
+        service.runs && service.told_to_stop && service.leave == kNever && must_leave_at_its_stop(spec_of(process));
+  }
+}
+
 bool Services::signal_all(int signal) {
+  note_who_defies_stop();
   bool has_hit = false;
   for (size_t process = 0; process < services_.size(); ++process) {
     if (services_[process].runs && is_run(process)) {
@@ -203,20 +221,22 @@ void Services::on_signal_survived(size_t process, int signal) {
                 [&](const auto& sent) { return sent.first == signal && sent.second != kNever; });
 }
 
+void Services::on_signal_spent(size_t process, int signal) {
+  if (std::ranges::count(kOwnSignals, signal) > 0) {
+    on_signal_survived(process, signal);
+  }
+}
+
 bool Services::crash(bool keeps_down) {
-  // What an earlier crash has killed may not have gone yet, as in a pause.
-  const int checks = check_ && services_[*check_].runs ? 1 : 0;
-  const bool hits_a_daemon = std::ranges::count_if(services_, &Service::runs) == checks && init_.has_any_process();
-  // Of several, one may be a set-up that must not be repeated.
-  const bool is_owner_known = hits_a_daemon && !init_.spec().container &&
-                              std::ranges::count(init_.spec().processes, Role::kRun, &scenario::Process::role) == 1;
-  const bool has_hit = hits_a_daemon || std::ranges::any_of(services_, [](const Service& each) {
-                         return each.runs && !each.is_crashed;
-                       });
+  note_who_defies_stop();
+  bool has_hit = false;
   for (size_t process = 0; process < services_.size(); ++process) {
     Service& service = services_[process];
     const bool is_due = service.start != kNever && is_run(process);
-    if (service.runs || is_due || (is_owner_known && is_run(process))) {
+    const bool has_left_a_daemon = !service.runs && init_.has_family(process);
+    // What an earlier crash has killed may not have gone yet, as in a pause.
+    has_hit |= has_left_a_daemon || (service.runs && !service.is_crashed);
+    if (service.runs || is_due || (has_left_a_daemon && is_run(process) && !init_.spec().container)) {
       service.is_crashed = true;
       service.is_kept_down |= keeps_down;
       service.is_recalled = false;
@@ -297,6 +317,7 @@ void Services::start(size_t process) {
   service = {.stop = process == check_ ? init_.now() + init_.spec().readiness.timeout : service.stop,
              .started_at = init_.now(),
              .runs = true,
+             .failure_to_tell = service.failure_to_tell,
              .restarts = service.restarts};
   if (const auto exec = open_execs_.extract(process)) {
     note_outcome(exec.mapped(), Outcome::kApplied);
@@ -376,9 +397,14 @@ void Services::note_exit(size_t process, int status, bool is_own_doing) {
   const bool is_as_expected = spec.expect.awaited() ? meets_expectation(spec, status, false) : status == 0;
   // As after a pause.
   const bool had_no_time = services_[process].started_at >= spec.stop.value_or(kNever);
-  if (is_as_expected && (is_own_doing || status != 0) && !had_no_time) {
+  // Any signal that it has not yet survived may have told it to leave.
+  const bool was_sent_away =
+      status == 0 && std::ranges::any_of(services_[process].signals_sent, [this](const auto& sent) {
+        return sent.second != kNever && time_awake() <= sent.second;
+      });
+  if (is_as_expected && (is_own_doing || status != 0) && !had_no_time && !was_sent_away) {
     note_stage(process, Stage::kFinished);
-  } else if (!is_own_doing || had_no_time) {
+  } else if (!is_own_doing || had_no_time || was_sent_away) {
     note_stage(process, Stage::kCut);
   } else if (services_[process].told_to_stop && fatal_signal(status) == spec.stop_signal) {
     note_stage(process, Stage::kStopped);
@@ -400,6 +426,7 @@ void Services::on_exit(size_t process, int status) {
   }
   has_one_died_ |= fatal_signal(status) != 0;
   const bool is_own_doing = !is_excused(service, status);
+  service.has_defied_stop &= !is_own_doing;
   note_exit(process, status, is_own_doing);
   if (service.is_recalled) {
     schedule(process, init_.now() + kLeastReaction);
@@ -606,7 +633,7 @@ void Services::add_to(guest::Report& report) const {
       unmet("had not started at the end");
     } else if (service.runs && spec.expect.awaited()) {
       unmet("was still running at the end");
-    } else if (service.runs && service.told_to_stop && must_leave_at_its_stop(spec)) {
+    } else if (service.has_defied_stop || (service.runs && service.told_to_stop && must_leave_at_its_stop(spec))) {
       (service.leave == kNever ? report.unmet_expectations : report.warnings)
           .push_back(name_of(spec) + " had not obeyed its `stop` at the end");
     }

@@ -35,8 +35,8 @@ class Services {
     // With SIGKILL: a process and its group, even once it has gone; and all that the guest has.
     virtual void kill_group(size_t process) = 0;
     virtual void kill_all() = 0;
-    // Even one that the scenario's have left behind.
-    [[nodiscard]] virtual bool has_any_process() const = 0;
+    // Whether it lives, or anything that descends from it in any of its lives.
+    [[nodiscard]] virtual bool has_family(size_t process) const = 0;
 
     // As guest::Sink has them.
     virtual void note(std::string_view text) = 0;
@@ -71,6 +71,9 @@ class Services {
   void on_signal_caught(size_t process, int signal);
   // And it has gone back to sleep since.
   void on_signal_survived(size_t process, int signal);
+  // Or the handler has returned without raising it, and then either was no longer in place or has been called again.
+  void on_signal_spent(size_t process, int signal);
+  void on_signal_ignored(size_t process, int signal) { services_[process].signals_sent.erase(signal); }
   void on_exit(size_t process, int status);
   // On an address that other guests can reach.
   void on_listening(uint16_t port);
@@ -93,7 +96,8 @@ class Services {
     Instant started_at = kNever;
     bool runs = false;
     bool told_to_stop = false;
-    bool has_ended = false;  // And nothing is to start it again.
+    bool has_defied_stop = false;  // Its time to leave was over when an event struck.
+    bool has_ended = false;        // And nothing is to start it again.
     bool has_succeeded = false;
     bool is_crashed = false;              // A crash has killed it, or is about to.
     bool is_swept = false;                // So has the restart of another process.
@@ -115,6 +119,7 @@ class Services {
   // Unless its `stop` has passed by then.
   void schedule(size_t process, Instant earliest);
   void release(Instant earliest);
+  void note_who_defies_stop();
   // Each returns whether it has found a process.
   bool signal_all(int signal);
   bool crash(bool keeps_down);

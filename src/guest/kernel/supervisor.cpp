@@ -190,8 +190,13 @@ void Supervisor::start(size_t process) {
 }
 
 void Supervisor::signal(size_t process, int signal) {
-  if (const Process* target = kernel_.processes().find(last_pids_[process])) {
-    if (disposition_of(*target, signal) != Disposition::kTerminate) {
+  if (Process* target = kernel_.processes().find(last_pids_[process])) {
+    target->signals.returned_from = 0;
+    const Disposition disposition = disposition_of(*target, signal);
+    const bool is_blocked = !target->zombie() && (target->threads().front()->signals.blocked & signal_bit(signal)) != 0;
+    if ((disposition == Disposition::kIgnore || disposition == Disposition::kStop) && !is_blocked) {
+      services_.on_signal_ignored(process, signal);
+    } else if (disposition != Disposition::kTerminate) {
       services_.on_signal_caught(process, signal);
       caught_.add(process, signal, now());
     }
@@ -231,7 +236,15 @@ void Supervisor::kill_all() {
   }
 }
 
-bool Supervisor::has_any_process() const { return !kernel_.processes().all().empty(); }
+bool Supervisor::has_family(size_t process) const {
+  return std::ranges::any_of(kernel_.processes().all(), [&](const Process* each) { return each->origin == process; });
+}
+
+void Supervisor::on_signal_spent(int pid, int signal) {
+  if (const auto own = running_.find(pid); own != running_.end()) {
+    services_.on_signal_spent(own->second, signal);
+  }
+}
 
 void Supervisor::on_child_exit(int pid, int status) {
   if (const auto ended = running_.extract(pid)) {

@@ -45,6 +45,7 @@ class Supervisor final : private InitProcess, private Services::Init {
  private:
   void on_child_exit(int pid, int status) override;
   void on_listening(uint16_t port) override { services_.on_listening(port); }
+  void on_signal_spent(int pid, int signal) override;
   void on_serving() override { services_.on_serving(); }
   [[nodiscard]] bool may_interrupt() const override;
 
@@ -57,7 +58,7 @@ class Supervisor final : private InitProcess, private Services::Init {
   void signal(size_t process, int signal) override;
   void kill_group(size_t process) override;
   void kill_all() override;
-  [[nodiscard]] bool has_any_process() const override;
+  [[nodiscard]] bool has_family(size_t process) const override;
   void note(std::string_view text) override { kernel_.outbox().add_note(now(), text); }
   void settle() override { kernel_.outbox().add_settled(now()); }
   void fail(std::string_view reason) override { kernel_.outbox().add_failure(now(), reason); }

@@ -214,6 +214,12 @@ void Board::serve() {
       case SIMCLOCK_WRITER_ENDED:
         listener_.on_writer_ended(now(), static_cast<int>(request.time), payload.front() != 0);
         break;
+      case SIMCLOCK_FAMILY_ENDED:
+        listener_.on_family_ended(static_cast<int>(request.time));
+        break;
+      case SIMCLOCK_SIGNAL_SPENT:
+        listener_.on_signal_spent(static_cast<int>(request.time), payload.front());
+        break;
       case SIMCLOCK_CONTROL:
         if (payload.size() >= sizeof(InitNotice)) {
           listener_.on_notice(now(), load<InitNotice>(payload.data()), payload.subspan(sizeof(InitNotice)));

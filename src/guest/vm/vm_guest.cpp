@@ -432,7 +432,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     orders_.clear();
     unobeyed_ = 0;
     is_paused_ = false;
-    has_any_process_ = false;
+    families_.clear();
     services_.power_off();
   }
 
@@ -452,7 +452,9 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   void signal(size_t process, int signal) override { order(Order::Kind::kSignal, process, signal); }
   void kill_group(size_t process) override { order(Order::Kind::kKillGroup, process); }
   void kill_all() override { order(Order::Kind::kKillAll); }
-  [[nodiscard]] bool has_any_process() const override { return has_any_process_; }
+  [[nodiscard]] bool has_family(size_t process) const override {
+    return std::ranges::any_of(families_, [&](const auto& family) { return family.second == process; });
+  }
   void note(std::string_view text) override { sink_->note(now(), text); }
   void settle() override { sink_->settled(now()); }
   void fail(std::string_view reason) override { sink_->failed(now(), reason); }
@@ -480,7 +482,18 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     output_.on_text(*sink_, std::max(at, now_), stream, text);
   }
 
-  void on_writer(Instant at, const simclock_writer& writer) override { output_.on_writer(at, writer); }
+  void on_writer(Instant at, const simclock_writer& writer) override {
+    const auto family = families_.find(writer.family);
+    output_.on_writer(at, writer, family == families_.end() ? events::kUnknownProcess : family->second);
+  }
+
+  void on_family_ended(int pid) override { families_.erase(pid); }
+
+  void on_signal_spent(int pid, int signal) override {
+    if (const auto family = families_.find(pid); family != families_.end()) {
+      services_.on_signal_spent(family->second, signal);
+    }
+  }
 
   void on_writer_ended(Instant at, int pid, bool is_by_signal) override {
     if (!board_ || !board_->is_unseen()) {
@@ -523,12 +536,11 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
         return services_.on_signal_caught(process_of(notice), notice.value);
       case InitNotice::Kind::kSurvived:
         return services_.on_signal_survived(process_of(notice), notice.value);
-      case InitNotice::Kind::kAlone:
-        has_any_process_ = false;
-        return;
+      case InitNotice::Kind::kIgnores:
+        return services_.on_signal_ignored(process_of(notice), notice.value);
       case InitNotice::Kind::kStarted:
-        has_any_process_ = true;
-        return output_.on_start(process_of(notice), notice.value);
+        families_[notice.value] = process_of(notice);
+        return output_.on_start(process_of(notice));
       case InitNotice::Kind::kListening:
         return services_.on_listening(notice.value);
       case InitNotice::Kind::kExited:
@@ -573,7 +585,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   bool is_synced_ = false;
   bool has_booted_ = false;
   bool is_paused_ = false;
-  bool has_any_process_ = false;
+  std::map<int, uint32_t> families_;  // The scenario's processes by pid, while anything of theirs lives.
   bool has_failed_ = false;
   bool is_over_ = false;
 };

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "guest/open_lines.h"
 #include "guest/vm/linux/board/wire.h"
 
@@ -10,8 +8,8 @@ namespace simclock::vm {
 // A VM's standard output and error, from what its kernel and its init tell of who writes them.
 class VmOutput final : guest::OpenLines::Outlet {
  public:
-  void on_start(uint32_t process, int session);
-  void on_writer(Instant at, const simclock_writer& writer);
+  void on_start(uint32_t process) { lines_.note_start(process); }
+  void on_writer(Instant at, const simclock_writer& writer, uint32_t process);
   void on_text(guest::Sink& sink, Instant at, guest::OutputStream stream, ByteView text);
   void on_writer_ended(guest::Sink& sink, Instant at, int pid, bool is_by_signal);
   void on_kill(guest::Sink& sink, Instant at);
@@ -24,8 +22,8 @@ class VmOutput final : guest::OpenLines::Outlet {
   void write_note(std::string_view text) override { sink_->note(at_, text); }
 
   guest::OpenLines lines_;
-  std::map<int, uint32_t> process_by_session_;
   simclock_writer writer_{};
+  uint32_t writers_process_ = events::kUnknownProcess;
   Instant writer_started_;
   guest::Sink* sink_ = nullptr;
   Instant at_;

@@ -65,13 +65,13 @@ class Gauge {
         values_.emplace_back();
       } else if (is_unfinished && (group.empty() || may_go_on({group.end(), line.end()}))) {
         cut_line_of_ = guest;
-      } else if (std::isnan(take(lines.guest, number_in(group))) &&
+      } else if (std::isnan(take({lines.guest, lines.process}, number_in(group))) &&
                  (misread_.empty() || metric_->reduction == Metric::Reduction::kLast)) {
         misread_ = fmt::format("'{:.40}', which {} printed at {} s,", harmless({group.data(), group.size()}), guest,
                                seconds_text(lines.at));
       }
       if (!counts) {
-        take_later_numbers(lines.guest, guest, line, group);
+        take_later_numbers({lines.guest, lines.process}, guest, line, group);
       }
     });
   }
@@ -135,20 +135,21 @@ class Gauge {
   }
 
  private:
-  long double take(GuestId guest, long double number) {
+  long double take(Basis::Writer writer, long double number) {
     if (metric_->reduction == Metric::Reduction::kFirst) {
-      basis_.own_figures.try_emplace(guest, number);
+      basis_.own_figures.try_emplace(writer, number);
     } else if (metric_->reduction == Metric::Reduction::kLast) {
-      basis_.own_figures[guest] = number;
+      basis_.own_figures[writer] = number;
     }
     return values_.emplace_back(number);
   }
 
   // Two commands may print their answers with no newline between, and a progress line has only carriage returns.
-  void take_later_numbers(GuestId guest, const std::string& name, re2::StringPiece line, re2::StringPiece first) {
+  void take_later_numbers(Basis::Writer writer, const std::string& name, re2::StringPiece line,
+                          re2::StringPiece first) {
     if (metric_->reduction == Metric::Reduction::kLast) {
       later_numbers_.clear();
-      basis_.own_later_figures.erase(guest);
+      basis_.own_later_figures.erase(writer);
     }
     for (std::array<re2::StringPiece, 2> match{first, first};
          !match[1].empty() && pattern_->Match(line, match[0].end() - line.begin(), line.size(), RE2::UNANCHORED,
@@ -156,7 +157,7 @@ class Gauge {
       if (const long double number = number_in(match[1]); !std::isnan(number)) {
         later_numbers_.push_back(number);
         if (metric_->reduction == Metric::Reduction::kLast) {
-          basis_.own_later_figures[guest] = number;
+          basis_.own_later_figures[writer] = number;
         }
       } else if (!match[1].empty() && metric_->reduction != Metric::Reduction::kFirst) {
         basis_.omission = fmt::format("the metric {} matches a line of {} again, with no number", metric_->name, name);

@@ -16,10 +16,11 @@ struct SavedRun;
 // What a metric's figure does not show, and a check must know.
 struct Basis {
   Heard heard;
-  std::map<GuestId, long double> own_figures;        // If the figure is the first or last of several guests'.
-  std::map<GuestId, long double> own_later_figures;  // For `last`, of guests whose last line matches again.
-  std::optional<long double> with_later_numbers;     // If any line matches more than once.
-  std::string omission;                              // For people: output that had to be left out, if any.
+  using Writer = std::pair<GuestId, uint32_t>;      // With the scenario's process.
+  std::map<Writer, long double> own_figures;        // If the figure is the first or last of several writers'.
+  std::map<Writer, long double> own_later_figures;  // For `last`, of those whose last line matches again.
+  std::optional<long double> with_later_numbers;    // If any line matches more than once.
+  std::string omission;                             // For people: output that had to be left out, if any.
 };
 
 // A sum or a mean, whose last digits no guest printed.

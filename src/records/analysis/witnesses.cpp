@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <functional>
 #include <numeric>
 
 #include "records/analysis/history.h"
@@ -69,18 +70,33 @@ class Witnesses::Reader final : public RecordVisitor {
       witnesses_.notes_beginnings_ |= step->stage == Stage::kBegun;
       // A power loss notes a cut even of a process that has ended.
       Life& life = witnesses_.lives_.try_emplace({guest, step->process}, Life{step->stage}).first->second;
+      life.failed_before_a_kill |= life.stage == Stage::kFailed && step->stage == Stage::kCut;
       life.stage = step->stage != Stage::kCut || life.stage == Stage::kBegun ? step->stage : life.stage;
       life.begun_at = step->stage == Stage::kBegun ? at : life.begun_at;
     } else if (const auto writer = events::WriterNote::parse(text)) {
       writers_[{guest, writer->is_error_stream}] = writer->process;
     } else if (text == events::kServingNote) {
       witnesses_.serving_.insert(guest);
+    } else if (text == events::kPauseNote) {
+      witnesses_.paused_.insert(guest);
+    } else if (text == events::kResumeNote) {
+      witnesses_.paused_.erase(guest);
     }
   }
 
   void output(GuestId guest, int64_t /*interval*/, const Output& output) override {
-    if (output.stream != guest::OutputStream::kStrace) {
-      witnesses_.printed_[guest][writers_[{guest, output.stream == guest::OutputStream::kStderr}]] = kNever;
+    if (output.stream == guest::OutputStream::kStrace) {
+      return;
+    }
+    const bool is_error_stream = output.stream == guest::OutputStream::kStderr;
+    const uint32_t process = writers_[{guest, is_error_stream}];
+    witnesses_.printed_[guest][process] = kNever;
+    // A prompt or a line of progress is shorter than any C library's buffer.
+    constexpr size_t kSmallestBuffer = 1024;
+    if (output.text.size() >= kSmallestBuffer && output.text.back() != '\n') {
+      witnesses_.amid_buffer_.emplace(guest, process, is_error_stream);
+    } else if (!output.text.empty()) {
+      witnesses_.amid_buffer_.erase({guest, process, is_error_stream});
     }
   }
 
@@ -107,11 +123,14 @@ class Witnesses::Hearing {
   }
 
   [[nodiscard]] std::optional<std::string> find_missing() const {
-    const auto missing = std::ranges::find_if(witnesses_, [this](const Witness& each) { return is_missing(each); });
-    if (missing == witnesses_.end()) {
-      return std::nullopt;
-    }
-    return fmt::format("{} on {}", events::name_of(*missing->spec), all_.scenario_.guests[missing->guest].name);
+    return name_of_first([this](const Witness& each) { return is_missing(each); });
+  }
+
+  [[nodiscard]] std::optional<std::string> find_unflushed() const {
+    return name_of_first([this](const Witness& each) {
+      return each.is_amid_buffer && each.part == Part::kClient && each.last != Stage::kFinished &&
+             (takes_silence_ || each.has_spoken);
+    });
   }
 
  private:
@@ -126,6 +145,7 @@ class Witnesses::Hearing {
     bool has_reported = false;    // In its last.
     std::optional<Stage> last{};  // Nothing if it has neither begun nor been kept from that.
     bool has_begun = false;
+    bool is_amid_buffer = false;
   };
 
   // What some process of one job has done.
@@ -134,6 +154,14 @@ class Witnesses::Hearing {
     bool has_finished = false;
     bool has_lasted = false;  // Until its `stop` or the end of the run.
   };
+
+  [[nodiscard]] std::optional<std::string> name_of_first(const std::function<bool(const Witness&)>& is_sought) const {
+    const auto found = std::ranges::find_if(witnesses_, is_sought);
+    if (found == witnesses_.end()) {
+      return std::nullopt;
+    }
+    return fmt::format("{} on {}", events::name_of(*found->spec), all_.scenario_.guests[found->guest].name);
+  }
 
   [[nodiscard]] Witness witness_for(GuestId id, uint32_t process) const {
     const scenario::Guest& guest = all_.scenario_.guests[id];
@@ -144,9 +172,16 @@ class Witnesses::Hearing {
                     .has_spoken = heard_.contains(id) && heard_.at(id).contains(process),
                     .has_reported = all_.has_reported(heard_, id, process)};
     if (const auto life = all_.lives_.find({id, process}); life != all_.lives_.end()) {
-      witness.last = life->second.stage;
+      // Only a `restart` makes up for a failure.
+      const bool has_failed = life->second.failed_before_a_kill && witness.spec->expect.kind == Expected::kWarn;
+      witness.last = has_failed && !witness.has_spoken ? Stage::kFailed : life->second.stage;
       witness.has_begun = life->second.begun_at.has_value();
     }
+    if (witness.last == Stage::kBegun && all_.paused_.contains(id)) {
+      witness.last = Stage::kCut;
+    }
+    witness.is_amid_buffer =
+        all_.amid_buffer_.contains({id, process, false}) || all_.amid_buffer_.contains({id, process, true});
     return witness;
   }
 
@@ -242,7 +277,7 @@ class Witnesses::Hearing {
     }
     if (client.spec->role == Role::kExec) {
       const auto known = is_audit_.find(client.spec->arguments);
-      return known != is_audit_.end() && !known->second;
+      return !client.last && known != is_audit_.end() && !known->second;
     }
     return !names_guests_ && !client.spec->expect.awaited() && !has_heard_unawaited_client_;
   }
@@ -304,6 +339,12 @@ std::optional<std::string> Witnesses::find_missing(const std::vector<GuestId>& g
                                                    Silence silence) const {
   // Releases up to 0.9.0 noted no stages.
   return lives_.empty() ? std::nullopt : Hearing(*this, guests, heard, silence).find_missing();
+}
+
+std::optional<std::string> Witnesses::find_unflushed(const std::vector<GuestId>& guests, const Heard& heard,
+                                                     Silence silence) const {
+  return notes_beginnings_ && !amid_buffer_.empty() ? Hearing(*this, guests, heard, silence).find_unflushed()
+                                                    : std::nullopt;
 }
 
 }  // namespace simclock::records

@@ -33,6 +33,9 @@ class Witnesses {
   // For people: one of those guests' processes that may still have had something to say. No guests means all.
   [[nodiscard]] std::optional<std::string> find_missing(const std::vector<GuestId>& guests, const Heard& heard,
                                                         Silence silence) const;
+  // The same for a client that never exited, and whose output breaks off where its buffer was full.
+  [[nodiscard]] std::optional<std::string> find_unflushed(const std::vector<GuestId>& guests, const Heard& heard,
+                                                          Silence silence) const;
   // A command may judge what any boot has printed, so this gives no times.
   [[nodiscard]] const Heard& all_that_printed() const { return printed_; }
 
@@ -44,6 +47,7 @@ class Witnesses {
   struct Life {
     Stage stage;
     std::optional<Instant> begun_at{};
+    bool failed_before_a_kill = false;
   };
 
   [[nodiscard]] bool has_reported(const Heard& heard, GuestId guest, uint32_t process) const;
@@ -54,6 +58,8 @@ class Witnesses {
   std::map<std::pair<GuestId, uint32_t>, Life> lives_;  // Of those that have begun, or were kept from that.
   bool notes_beginnings_ = false;
   std::set<GuestId> serving_;
+  std::set<GuestId> paused_;                                   // At the end.
+  std::set<std::tuple<GuestId, uint32_t, bool>> amid_buffer_;  // With whether that is on the error stream.
   Heard printed_;
   mutable std::optional<events::Decisions> decisions_;  // They take another pass over the output.
 };

@@ -42,8 +42,6 @@ TESTS_OF = {
         "a_read_only_second_place_shows_writes_beside_a_further_mount",
         "a_service_with_tty_writes_to_a_terminal",
     ],
-    "Daemons": ["a_server_that_detached_itself_comes_back"],
-    "An excused death": ["a_process_that_has_computed_since_its_handler_has_survived_the_signal"],
     "A VM": ["a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck"],
     "Heavy damage": [
         "a_last_log_is_collected_however_much_of_it_is_damaged",

@@ -143,3 +143,18 @@ def test_a_number_that_the_end_cuts_from_a_child_is_left_out(simclock, vm_kernel
     }
     assert simclock.run(scenario).summary["metrics"] == {"lost": None}
     assert simclock.run(scenario | {"end_early": False}).summary["metrics"] == {"lost": 12}
+
+
+@pytest.mark.parametrize("others", [[], [{"at": "500ms", "pause": "db", "for": "100ms"}]], ids=len)
+def test_shrink_tells_an_audit_from_a_fault_that_is_an_exec_too(simclock, others):
+    commands = ["cp given data", "touch harmless", "truncate -s 0 data", "cat data"]
+    scenario = {
+        "duration": "9s",
+        "guests": {"db": shell("echo intact >given; touch data; sleep 99", expect="running")},
+        "events": others + [{"at": f"{at}s", "exec": "db", "command": each} for at, each in enumerate(commands, 1)],
+        "metrics": {"sound": {"match": "intact", "reduce": "count"}},
+        "checks": {"whole": {"metric": "sound", "at_least": 1}},
+    }
+    simclock("shrink", simclock.run(scenario, status=1).dir, out="small.yaml")
+    events = yaml.safe_load((simclock.folder / "small.yaml").read_text())["events"]
+    assert [event["command"] for event in events] == [each for each in commands if "harmless" not in each]

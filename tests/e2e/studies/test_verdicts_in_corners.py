@@ -1,5 +1,7 @@
 """Verdicts and saved states where two features meet. Each test first runs without its trigger."""
 
+import pytest
+
 from support.printing import shell
 
 
@@ -44,3 +46,17 @@ def test_a_state_may_lie_beside_a_python_script_of_the_host(simclock, shared):
     simclock.run(scenario, **{"from": "state"})
     simclock.run(scenario, until="2s", save=str(shared / "state"))
     simclock.run(scenario, **{"from": str(shared / "state")})
+
+
+@pytest.mark.parametrize("action", ["kill", "pause", "crash"])
+def test_a_later_pick_does_not_change_the_past_of_a_state(simclock, action):
+    def scenario(second, *later):
+        events = [{"at": at, action: "db", "for": "500ms"} for at in ("500ms", second)]
+        guests = {"db": shell("echo leader; sleep 99", expect="running")}
+        return {"duration": "5s", "guests": guests, "events": [*events, *later]}
+
+    pick = {"at": "3s", "kill": {"last_printed": "leader", "among": "db"}}
+    simclock.run(scenario("700ms"), until="2s", save="state")
+    later = simclock.run(scenario("700ms", pick), **{"from": "state"})
+    assert later.digest == simclock.run(scenario("700ms", pick)).digest
+    assert "differs" in simclock.run(scenario("800ms", pick), status=2, **{"from": "state"}).said

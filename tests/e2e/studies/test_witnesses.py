@@ -180,3 +180,46 @@ def test_a_client_that_a_pause_holds_until_its_stop_has_not_run(simclock):
 
     assert failed_checks(simclock, scenario("5s")) == ["stale"]
     assert failed_checks(simclock, scenario("2s")) == []
+
+
+@both_kinds
+def test_a_daemon_speaks_only_for_the_process_that_left_it(simclock, vm_kernel, kind):
+    run = [["setsid", "-f", "sh", "-c", "sleep 0.1; echo n=0"], ["sh", "-c", "sleep 2; echo n=7"]]
+    scenario = {"duration": "3s", "guests": {"c": {"run": run, "kind": kind}}, "events": [{"at": "1s", "kill": "c"}]}
+    assert failed_checks(simclock, scenario | judged_by(n=CHECKS["number-of-all"])) == ["n"]
+
+
+def test_a_client_that_is_paused_for_good_has_not_lasted(simclock):
+    def scenario(**length):
+        guests = {"c": shell("sleep 99", expect="warn")}
+        events = [{"at": "1s", "pause": "c"} | length]
+        return {"duration": "3s", "guests": guests, "events": events} | judged_by(stale=CHECKS["count-of-it"])
+
+    assert failed_checks(simclock, scenario()) == ["stale"]
+    assert failed_checks(simclock, scenario(**{"for": "1s"})) == []
+
+
+def test_an_audit_that_found_nothing_does_not_excuse_one_that_was_killed(simclock):
+    guests = {"db": shell("sleep 99", expect="running", count=2), "c": shell("echo n=0")}
+    events = [{"at": "1s", "exec": "db", "command": "sleep 2"}, {"at": "2s", "kill": "db0", "for": "1s"}]
+    scenario = {"duration": "5s", "guests": guests, "events": events}
+    assert failed_checks(simclock, scenario | judged_by(n=CHECKS["number-of-all"])) == ["n"]
+
+
+@pytest.mark.parametrize("reduce, figures", [("last", "70"), ("first", "07")])
+def test_each_processs_own_figure_counts_but_a_repeated_command_is_one(simclock, reduce, figures):
+    whole = {"duration": "5s"} | judged_by(n={"match": "n=(.*)", "reduce": reduce})
+    run = [["sh", "-c", f"sleep {wait}; echo n={figure}"] for wait, figure in enumerate(figures)]
+    assert failed_checks(simclock, whole | {"guests": {"c": {"run": run}}}) == ["n"]
+    script = f"test -e again && echo n={figures[1]} || echo n={figures[0]}; touch again"
+    samples = {"at": "1s", "every": "1s", "count": 2, "exec": "c", "command": ["sh", "-c", script]}
+    assert failed_checks(simclock, whole | {"guests": {"c": shell("true")}, "events": [samples]}) == []
+
+
+def test_a_client_whose_buffer_is_lost_has_not_been_heard(simclock):
+    def scenario(options):
+        client = shell(f"(yes 'fine: n=0' | head -500; sleep 9) | sed {options} ''", expect="warn")
+        return {"duration": "3s", "guests": {"c": client}} | judged_by(n=CHECKS["number-of-all"])
+
+    assert failed_checks(simclock, scenario("")) == ["n"]
+    assert failed_checks(simclock, scenario("-u")) == []

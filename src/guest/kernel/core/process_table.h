@@ -14,6 +14,8 @@ namespace simclock::kernel {
 class InitProcess {
  public:
   virtual void on_child_exit(int pid, int status) = 0;
+  // As Services has it.
+  virtual void on_signal_spent(int pid, int signal) = 0;
   // On a TCP port that other guests can reach.
   virtual void on_listening(uint16_t port) = 0;
   // It takes another guest's TCP connection, or sends one a datagram from a port that is not ephemeral.

@@ -64,6 +64,9 @@ struct ThreadSignals {
   AlternateStack alternate_stack;
   // The last fault, as a signal frame shows it.
   uint64_t fault_trap = 0, fault_error = 0, fault_address = 0;
+  // The last signal from init or the kernel that it began to handle, and where its frame has the context.
+  int handled = 0;
+  uint64_t handled_context = 0;
 };
 
 struct ProcessSignals {
@@ -73,6 +76,7 @@ struct ProcessSignals {
 
   std::shared_ptr<SignalActions> actions = std::make_shared<SignalActions>();
   PendingSignals pending;
+  int returned_from = 0;  // The last of its threads' `handled` whose handler has returned.
 };
 
 }  // namespace simclock::kernel

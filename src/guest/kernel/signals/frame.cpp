@@ -92,6 +92,24 @@ Status restore_vector_state(Thread& thread, uint64_t address) {
   return thread.context.read_frame_state(address);
 }
 
+void spend_signal(Process& process) {
+  process.kernel().processes().init->on_signal_spent(process.pid, std::exchange(process.signals.returned_from, 0));
+}
+
+void note_return(Thread& thread) {
+  Process& process = thread.process();
+  const int signal = thread.signals.handled;
+  thread.signals.handled_context = 0;
+  if (process.exit_status ||
+      ((thread.signals.pending.set() | process.signals.pending.set()) & signal_bit(signal)) != 0) {
+    return;
+  }
+  process.signals.returned_from = signal;
+  if (process.signals.action(signal).handler == SignalAction::kDefault) {
+    spend_signal(process);
+  }
+}
+
 }  // namespace
 
 AlternateStack describe_alternate_stack(const Thread& thread) {
@@ -136,6 +154,13 @@ void enter_handler(Thread& thread, const siginfo_t& info, SignalSet mask_to_rest
   registers.rsi = *frame + offsetof(Frame, info);
   registers.rdx = *frame + offsetof(Frame, context);
   registers.rax = 0;
+  if (signal == thread.process().signals.returned_from) {
+    spend_signal(thread.process());
+  }
+  if (info.si_code == SI_KERNEL) {
+    thread.signals.handled = signal;
+    thread.signals.handled_context = registers.rdx;
+  }
   registers.rsp = *frame;
   registers.rip = action.handler;
   registers.rflags &= ~kFlagsClearedForHandler;
@@ -151,6 +176,9 @@ Status leave_handler(Thread& thread) {
   machine::Registers& registers = thread.context.registers;
   // The handler's `ret` has popped the frame's return address.
   const UserContext context = TRY(UserPtr<UserContext>{registers.rsp}.read());
+  if (registers.rsp == thread.signals.handled_context) {
+    note_return(thread);
+  }
   const uint64_t flags = registers.rflags;
   std::memcpy(&registers, context.machine.registers.data(), sizeof context.machine.registers);
   registers.rflags = (flags & ~kFlagsThatReturn) | (registers.rflags & kFlagsThatReturn);

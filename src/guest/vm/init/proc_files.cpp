@@ -5,8 +5,11 @@
 #include <netinet/tcp.h>
 
 #include <algorithm>
+#include <array>
+#include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <set>
 #include <sstream>
 #include <string>
 
@@ -26,20 +29,32 @@ std::string field_of(const std::string& folder, std::string_view name) {
   return status >> word ? word : "0";
 }
 
-bool is_in_sets(pid_t pid, int signal, std::initializer_list<std::string_view> sets) {
+// The names of the process's sets that have the signal, such as "SigBlk:".
+std::set<std::string> sets_with(pid_t pid, int signal) {
   std::ifstream status(fmt::format("/proc/{}/status", pid));
-  uint64_t all = 0;
+  std::set<std::string> sets;
   for (std::string word; status >> word;) {
-    if (uint64_t signals = 0; std::ranges::count(sets, word) > 0 && status >> std::hex >> signals) {
-      all |= signals;
+    const bool is_a_set = word == "SigBlk:" || word == "SigIgn:" || word == "SigCgt:";
+    if (uint64_t signals = 0; is_a_set && status >> std::hex >> signals && (signals >> (signal - 1) & 1) != 0) {
+      sets.insert(word);
     }
   }
-  return (all >> (signal - 1) & 1) != 0;
+  return sets;
 }
 
 }  // namespace
 
-bool catches(pid_t pid, int signal) { return is_in_sets(pid, signal, {"SigIgn:", "SigCgt:"}); }
+Reaction reaction_of(pid_t pid, int signal) {
+  constexpr std::array kHarmless{SIGCHLD, SIGURG, SIGWINCH, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU};
+  const std::set<std::string> sets = sets_with(pid, signal);
+  if (sets.contains("SigCgt:")) {
+    return Reaction::kCatches;
+  }
+  if (sets.contains("SigIgn:") || std::ranges::count(kHarmless, signal) > 0) {
+    return sets.contains("SigBlk:") ? Reaction::kCatches : Reaction::kIgnores;
+  }
+  return Reaction::kDies;
+}
 
 bool sleeps_after(pid_t pid, int signal) {
   std::error_code gone;
@@ -49,7 +64,7 @@ bool sleeps_after(pid_t pid, int signal) {
       return false;
     }
   }
-  return !gone && !is_in_sets(pid, signal, {"SigBlk:"});
+  return !gone && !sets_with(pid, signal).contains("SigBlk:");
 }
 
 bool is_listening(uint16_t port) {

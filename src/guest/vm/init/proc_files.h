@@ -8,8 +8,10 @@
 
 namespace simclock::vm {
 
-// Whether the process has a handler for the signal, or ignores it.
-bool catches(pid_t pid, int signal);
+// A signal that only stops it counts as ignored. One that it ignores but blocks can still be read, and counts as
+// caught.
+enum class Reaction : uint8_t { kDies, kCatches, kIgnores };
+Reaction reaction_of(pid_t pid, int signal);
 
 // Whether all its threads sleep, and the first does not block the signal, as it would in a handler.
 bool sleeps_after(pid_t pid, int signal);

@@ -79,9 +79,9 @@ struct InitNotice {
     kCannotStart,   // `index` is the process, and `value` the errno.
     kCatches,       // The same, with a signal that it is sent.
     kSurvived,      // The same, once it has gone back to sleep.
-    kStarted,       // The same, with its pid, which is its session's too.
+    kIgnores,       // As kCatches.
+    kStarted,       // The same, with its pid.
     kExited,        // The same, with its status.
-    kAlone,         // The last process has gone.
     kListening,     // `value` is the port.
     kObeyed,        // One order.
     kFlipped,       // `value` is the bit's number, and the bytes are its file's path.

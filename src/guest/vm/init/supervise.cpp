@@ -145,14 +145,10 @@ class Supervisor {
   void reap() {
     int status = 0;
     pid_t pid = 0;
-    bool has_reaped = false;
-    for (; (pid = waitpid(-1, &status, WNOHANG)) > 0; has_reaped = true) {
+    while ((pid = waitpid(-1, &status, WNOHANG)) > 0) {
       if (const auto ended = running_.extract(pid)) {
         notify({InitNotice::Kind::kExited, ended.mapped(), static_cast<uint64_t>(status)});
       }
-    }
-    if (has_reaped && pid < 0) {
-      notify({InitNotice::Kind::kAlone});
     }
   }
 
@@ -208,7 +204,9 @@ class Supervisor {
 
   void signal(uint32_t process, int signal) {
     if (const pid_t pid = last_pids_[process]; running_.contains(pid)) {
-      if (catches(pid, signal)) {
+      if (const Reaction reaction = reaction_of(pid, signal); reaction == Reaction::kIgnores) {
+        notify({InitNotice::Kind::kIgnores, process, static_cast<uint64_t>(signal)});
+      } else if (reaction == Reaction::kCatches) {
         notify({InitNotice::Kind::kCatches, process, static_cast<uint64_t>(signal)});
         caught_.add(process, signal, now());
       }

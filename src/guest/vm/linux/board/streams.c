@@ -71,7 +71,7 @@ static void tell_of_writer(void) {
   static pid_t last_pid;
   static u64 last_start;
   struct task_struct* task = current->group_leader;
-  struct simclock_writer writer = {};
+  struct simclock_writer writer = {.family = task->thread.arch.family};
 
   if (task->tgid == last_pid && task->start_time == last_start) {
     return;
@@ -81,7 +81,6 @@ static void tell_of_writer(void) {
   writer.age_ns = ktime_get_ns() - task->start_time;
   guard(rcu)();
   for (size_t depth = 0; task->tgid > 1; ++depth, task = rcu_dereference(task->real_parent)) {
-    writer.session = task_session_nr_ns(task, &init_pid_ns);
     if (depth < ARRAY_SIZE(writer.lineage)) {
       writer.lineage[depth] = task->tgid;
     }

@@ -23,6 +23,9 @@ enum simclock_request_kind {
   SIMCLOCK_WRITER,        // The payload is the simclock_writer of the output that follows.
   SIMCLOCK_WRITER_ENDED,  // `time` is its pid. The payload is one byte, which is 1 if a signal has ended it.
   SIMCLOCK_CONTROL,       // From init.
+  // These two get no reply, and `time` is the pid of a process that init has started.
+  SIMCLOCK_FAMILY_ENDED,  // It has ended, and so has all that descends from it.
+  SIMCLOCK_SIGNAL_SPENT,  // The payload is one byte: a signal from init, as Services::on_signal_spent has it.
   // A program is held up by pages that the host had dropped. It depends on real time, and gets no reply.
   SIMCLOCK_REMAPPING,
 
@@ -70,7 +73,7 @@ enum simclock_request_kind {
 
 struct simclock_writer {
   __u64 age_ns;
-  __s32 session;      // That of its first ancestor below init.
+  __s32 family;       // The pid of the process that init started, and that it descends from.
   __s32 lineage[15];  // Its own pid, its parent's, and so on.
 };
 
