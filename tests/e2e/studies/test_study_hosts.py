@@ -215,7 +215,9 @@ def test_a_run_on_local_hosts_stays_there_when_its_study_gains_a_cluster(simcloc
         await_saving(study, 1)
         study.process.send_signal(signal.SIGINT)
         study.wait(1)
-    simclock.run(SLEEPER, cores=1, seeds="2", out=study.dir, cluster=start_cluster(simclock, simclock.folder, 3))
+    simclock.run(
+        SLEEPER, cores=1, seeds="2", out=study.dir, cluster=start_cluster(simclock, simclock.folder, 3), status=1
+    )
     simclock("resume", study.dir)
 
 
@@ -245,8 +247,8 @@ def study_with_waiting_runs(simclock):
 
 def test_waiting_runs_keep_their_hosts_unless_an_addition_names_them(simclock):
     study = study_with_waiting_runs(simclock)
-    simclock.run(SLEEPER, seeds="3,4", out=study.dir)
-    simclock.run(SLEEPER, seeds="5", hosts=3, out=study.dir)
+    simclock.run(SLEEPER, seeds="3,4", out=study.dir, status=1)
+    simclock.run(SLEEPER, seeds="5", hosts=3, out=study.dir, status=1)
     simclock("resume", study.dir)
     assert [summary_of(study, seed)["hosts"] for seed in range(1, 6)] == [2, 2, 1, 1, 3]
 
