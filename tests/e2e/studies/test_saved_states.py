@@ -53,7 +53,7 @@ def test_a_run_that_would_have_ended_before_the_state_does_so(simclock):
     check_goes_on(simclock, scenario | {"events": [{"at": "4s", "exec": "db", "command": "date"}]})
 
 
-def test_a_state_whose_disk_has_looked_past_a_new_event_is_not_used(simclock):
+def test_a_new_event_reaches_the_disk_requests_in_a_state(simclock):
     script = """
 import os, time
 file = os.open("data", os.O_RDWR | os.O_CREAT)
@@ -75,7 +75,7 @@ print(time.time())
         }
 
     simclock.run(scenario(("1s", "1MBps")), until="2s", save="state")
-    check_goes_on(simclock, scenario(("1s", "1MBps"), ("3s", "9MBps")), is_served=False)
+    check_goes_on(simclock, scenario(("1s", "1MBps"), ("3s", "9MBps")))
     check_goes_on(simclock, scenario(("1s", "1MBps"), ("20s", "9MBps")))
 
 
