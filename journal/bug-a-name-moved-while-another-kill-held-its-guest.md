@@ -9,7 +9,8 @@ Two such kills moved it twice. A `start` with an `address` that came just after 
 
 **Fix:** a move counts only if its guest boots after it at that instant, and only one does. `Returns` works out every moment at which the guest may come back, and there is a move at each.
 
-**Test:** `test_a_name_moves_only_when_the_last_kill_lets_its_guest_go`, and the two after it.
+**Test:** `test_a_name_moves_only_when_the_last_kill_lets_its_guest_go`, and the three after it.
 
 **Failed tries and cost:** we weighed a move at every later end of a kill. But every guest has every move, so 100 such kills among 1,200 guests would pass the limit of 5 million. Kills
 whose order is known now add moves only where they overlap, or where the others could bridge the gap. Many kills of one guest under several `when`s count for more towards that limit than they did.
+If two `when`s bring a guest back on the same nanosecond, the summary may list its one move twice, as in 3 of 200 draws that were made to coincide.

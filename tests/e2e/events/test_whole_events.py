@@ -1,6 +1,8 @@
 """An event does all that it says at one instant, or none of it."""
 
 import csv
+import os
+import random
 
 import pytest
 import yaml
@@ -106,6 +108,34 @@ def test_a_start_just_after_a_boot_of_the_same_instant_moves_no_name(simclock):
     run = simclock.run(scenario_of_moves([kill, AT_2S["when"] | {"start": "a", "address": "10.0.9.9"}]))
     assert run.stdout("b").split() == ["10.0.0.1"] * 4
     assert (happened(run, "move"), run.summary["missed_events"]) == ([], 1)
+
+
+@pytest.mark.parametrize("draw", range(int(os.environ.get("SIMCLOCK_OUTCOME_DRAWS", 12))))
+def test_under_drawn_kills_a_name_gives_the_address_of_the_last_boot(simclock, draw):
+    chance, events, given_at = random.Random(draw), [], []
+    for number in range(1, 7):
+        tenths, is_cued = chance.randint(5, 25), chance.random() < 0.5
+        event = {"at": f"{tenths}00ms"}
+        if is_cued:
+            event = {"when": {"printed": chance.choice("xy"), "by": "b"}, "delay": f"{tenths - 1}00ms"}
+        who = chance.choice(["a", "a", "a", LEADER])
+        event |= (
+            {"start": who} if is_cued and chance.random() < 0.3 else {"kill": who, "for": f"{chance.randint(1, 8)}00ms"}
+        )
+        if who == "a" and chance.random() < 0.6:
+            event["address"] = f"10.0.9.{number}"
+            given_at += [tenths / 10 + 0.04 * is_cued] * ("kill" in event)
+        events.append(event)
+    scenario = scenario_of_moves([*events, {"when": {"started": "b"}, "delay": "4s", "kill": "a", "for": "0.1s"}])
+    scenario["guests"]["a"]["run"][2] = "echo boot $(hostname -I); sleep 9"
+    scenario["guests"]["b"]["run"][2] = "sleep 0.05; echo xy; sleep 4.5; getent ahostsv4 a | head -c 8; sleep 9"
+    run = simclock.run(scenario)
+    boots, moves = ([at for at, _ in happened(run, action)] for action in ("start", "move"))
+    given = {(each["at_ns"], each["text"]) for each in run.summary["events"] if each["action"] == "move"}
+    assert len(given) == len(set(moves)) and set(moves) <= set(boots)
+    # A boot at the very instant of a kill may come before it or after it.
+    assert all(any(at <= move <= min(boot for boot in boots if boot > at + 0.02) for move in moves) for at in given_at)
+    assert run.stdout("b").split()[-1] == run.stdout("a").split()[-1]
 
 
 def test_a_guest_may_go_back_to_an_earlier_address(simclock):
