@@ -10,4 +10,4 @@
 
 **Test:** `test_volumes_are_copies.py`.
 
-**Failed tries and cost:** none.
+**Failed tries and cost:** a volume on `/etc` then hid `hosts`, so that one is still left in place.

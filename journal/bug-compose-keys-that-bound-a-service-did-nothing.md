@@ -16,4 +16,4 @@ In a process guest, `RLIMIT_NPROC` bound root and counted all users' threads. It
 **Failed tries and cost:** the networks were first to become partitions from time 0. Reports and `missed_events` take each partition for an event, so they are a list of their own.
 The run's description holds that list, so the hops of older runs, in which all services met, are still worked out rightly.
 `tty` gives no terminal. That needs a process that copies from the terminal's other side to the output, in both kinds of guest, and each line would lose its writer. It was not built.
-A tester of the fix found that `pids_limit` bound our own copying of volumes, and that a process guest could ping without `NET_RAW`. Both are mended.
+A tester of the fix found that `pids_limit` and the networks both stopped our own copying of volumes, and that a process guest could ping without `NET_RAW`. All three are mended.

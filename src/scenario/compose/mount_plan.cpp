@@ -135,8 +135,8 @@ std::vector<DocumentNode> first_contents(const Use& use, const Use* filler) {
   const auto covers = [&](const fs::path& other) {
     return other != mount.target && lies_in(mount.target, other, service);
   };
-  // Left in place, its files would stay linked to their other names in the image.
-  if (use.offers_files() || std::ranges::any_of(targets_of(service), covers)) {
+  // Left in place, its files would stay linked to their other names in the image. A mount would hide /etc/hosts.
+  if ((use.offers_files() && mount.target != "/etc") || std::ranges::any_of(targets_of(service), covers)) {
     return {text_node(mount.written, "from_image", mount.target)};
   }
   return {};

@@ -148,7 +148,7 @@ void translate_cpus(Service& service, const std::optional<Field>& limits) {
 void translate_pids(Service& service, const std::optional<Field>& limits) {
   const auto plain = service.field.find("pids_limit");
   if (const auto pids = limits && limits->find("pids") ? limits->find("pids") : plain) {
-    if (plain && plain->text() != pids->text()) {
+    if (plain && plain->text() != "0" && plain->text() != pids->text()) {
       plain->fail("deploy.resources.limits.pids gives another limit");
     }
     service.add_to_container(renamed(*pids, "pids_limit"));

@@ -8,6 +8,7 @@
 
 #include "base/ascii.h"
 #include "scenario/document/budget.h"
+#include "scenario/guests/copies.h"
 
 namespace simclock::scenario {
 namespace {
@@ -114,6 +115,20 @@ uint64_t read_dropped_capabilities(const Field& container) {
   return added == kAllCapabilities && dropped != kAllCapabilities ? dropped : dropped & ~added;
 }
 
+// A copy travels as packets, so each such pair gets a network of its own. Their programs do not run at the same time.
+void join_givers_and_takers(std::span<const Guest> guests, uint32_t next,
+                            std::vector<std::vector<uint32_t>>& networks) {
+  for (GuestId taker = 0; taker < guests.size(); ++taker) {
+    for (const std::string& name : givers_to(guests[taker])) {
+      auto& of_giver = networks[std::ranges::find(guests, name, &Guest::name) - guests.begin()];
+      if (are_apart(of_giver, networks[taker])) {
+        of_giver.push_back(next);
+        networks[taker].push_back(next++);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void read_container(const Field& field, Guest& guest) {
@@ -160,6 +175,7 @@ std::vector<std::vector<uint32_t>> number_container_networks(std::span<const Gue
   const std::set<std::vector<uint32_t>> kinds(by_guest.begin(), by_guest.end());
   for (const auto& kind : kinds) {
     if (std::ranges::any_of(kinds, [&](const auto& other) { return are_apart(kind, other); })) {
+      join_givers_and_takers(guests, numbers.size(), by_guest);
       return by_guest;
     }
   }

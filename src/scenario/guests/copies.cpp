@@ -53,4 +53,15 @@ void add_carriers(const std::vector<Copy>& copies, const GuestList& guest_list, 
   }
 }
 
+std::vector<std::string> givers_to(const Guest& taker) {
+  constexpr size_t kFirstCopy = 2, kWordsOfACopy = 5;
+  std::vector<std::string> givers;
+  const auto carrier = std::ranges::find(taker.processes, Process::Role::kTake, &Process::role);
+  for (size_t word = kFirstCopy; carrier != taker.processes.end() && word < carrier->arguments.size();
+       word += kWordsOfACopy) {
+    givers.push_back(carrier->arguments[word]);
+  }
+  return givers;
+}
+
 }  // namespace simclock::scenario

@@ -23,5 +23,7 @@ std::vector<Copy> read_copies(const Field& guest, GuestId id);
 
 // Gives both sides their processes. Call it once all guests are there.
 void add_carriers(const std::vector<Copy>& copies, const GuestList& guest_list, std::vector<Guest>& guests);
+// After that: the names of those that it copies from.
+std::vector<std::string> givers_to(const Guest& taker);
 
 }  // namespace simclock::scenario

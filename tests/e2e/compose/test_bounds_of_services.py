@@ -39,7 +39,7 @@ def test_a_limit_on_pids_binds_root_too(simclock):
     add_image(simclock, "box")
     services = {
         "a": service(COUNTING_FORKS, pids_limit=3),
-        "b": service(COUNTING_FORKS, deploy={"resources": {"limits": {"pids": 5}}}),
+        "b": service(COUNTING_FORKS, pids_limit=0, deploy={"resources": {"limits": {"pids": 5}}}),
         "c": service(COUNTING_FORKS, pids_limit=-1),
     }
     assert words_of(simclock, project(services)) == {"a": list("12"), "b": list("1234"), "c": list("123456")}
@@ -122,3 +122,13 @@ def test_a_limit_on_pids_does_not_bind_the_handing_on_of_a_volume(simclock):
     }
     said = words_of(simclock, project(services, volumes={"v": None}))
     assert said == {"seed": []} | {f"s{index}": ["1000000"] for index in range(5)}
+
+
+@both_kinds
+def test_a_volume_is_handed_on_between_networks(simclock, kind):
+    add_image(simclock, "box")
+    services = {"seed": service("echo given >/v/f", "v:/v")} | {
+        name: service("cat /v/f", "v:/v:ro", depends_on={"seed": COMPLETED}, networks=[name]) for name in "ab"
+    }
+    scenario = project(services, kind, volumes={"v": None}, networks={"a": None, "b": None})
+    assert words_of(simclock, scenario) == {"seed": [], "a": ["given"], "b": ["given"]}

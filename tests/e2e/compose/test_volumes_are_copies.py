@@ -13,3 +13,9 @@ def test_a_write_to_a_volume_misses_the_images_other_names_for_the_file(simclock
     add_image(simclock, "box", file("seed/db", "old\n"), *links)
     one = service("echo new >/data/db; cat /data/twin /seed/db", volume)
     assert words_of(simclock, project({"s": one}, kind, volumes={"v": None})) == {"s": ["new", "old"]}
+
+
+def test_a_volume_on_etc_leaves_the_services_own_name(simclock):
+    add_image(simclock, "box", file("etc/conf", "given\n"))
+    one = service("cat /etc/conf /etc/hostname", "v:/etc")
+    assert words_of(simclock, project({"s": one}, volumes={"v": None})) == {"s": ["given", "s"]}
