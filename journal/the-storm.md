@@ -60,6 +60,17 @@ Six were put back, and **not found** in 4,500 seeds with climates:
 
 An interrupt that waits for a replay was not found in 500, and needs a longer run. All of these keep their scripted tests.
 
+The storm was later widened for four of them. We put those back again, and ran 2,000 seeds:
+
+| Bug | What the storm now does | First seed | Seeds |
+| --- | --- | --- | --- |
+| `hosts add` of a cut-off host | It adds one that only the coordinator reaches, and waits while the cut lasts. | 109 | 12 |
+| `stop` waits for the next term | It suspends a `stop` until the run has been resumed. | 378 | 8 |
+| A late answer is taken for a loss | One seed in a hundred collects among nine or ten hosts. | 370 | 6 |
+| A staggered restart | A blackout's late hosts may stay off for 30 s. | 1,458 | 1 |
+
+It has not been widened for the slow results disk, the deposed coordinator or the replay.
+
 Some were not put back. The drain in the last interval was a real worker's bug. The slash after an id, studies, backups, keys and local hosts are outside the storm. Nothing is left of the code behind the coordinator that
 drained itself for ever, and we did not imitate SIGTERM in a takeover or the dead added host.
 
@@ -73,6 +84,26 @@ About 24,000 seeds ran on a crowded machine, while both the storm and the code w
 - A deputy failed on its own torn `hosts.json`.
 - `hosts` waited 15 s for a run that had ended.
 - A rest that was never released stalled a sound detached run for five minutes.
+
+## The first long run
+14 of 0.11.0's first 92,800 seeds failed, and seed 92,916 crashed. Six were runs that did not go on once hosts had moved. Seven showed these bugs:
+
+- [One host's proof counted as two](bug-one-hosts-proof-counted-as-two.md).
+- [`attach` forgot the added hosts](bug-attach-forgot-the-added-hosts-in-a-takeover.md).
+- [`resume` forgot a rack](bug-resume-forgot-the-rack-of-an-addition.md).
+- [A drain by address drained nothing](bug-a-drain-by-address-drained-nothing.md).
+
+The storm had also been narrowed to swap addresses within a rack, which hid [a fifth](bug-a-rack-went-with-the-address.md).
+
+These failures, of that run and later ones, were the storm's own:
+
+| Showed as | Why the storm was wrong | Now |
+| --- | --- | --- |
+| A log had no copy (75814). | A deposed coordinator woke and proposed a longer log, which its successor had rightly cut. Nothing of it was committed. Such a proposal was excused only in seeds without old disks. | It is excused there too, if the successor went on from its epoch and it proves nothing that the successor lacks. If old disks commit it, the next ledger proves that, and is checked. |
+| A crash (92916) | An agent whose disk failed as it started threw an error. The real program prints that and exits with 1. | So does the test's, but only then. |
+| A `resume` "failed" with no reason. | After a loss of data, the operator took 10 s without saving for a lost majority, while the hosts were repeating 14 s of work. | The 10 s count from the last record. The limit of three minutes stays. |
+| A command hung. | A second, shorter pause woke only some of an agent's threads, which no signal can do. | It wakes them all. |
+| An address was listed twice. | Two machines drew the same new name. | New names are unused. |
 
 ## What it costs
 A seed takes 0.22 CPU seconds, in which no function has over 4% but the copying of each process's variables. We left one table of 16 KB out of those.

@@ -210,12 +210,12 @@ TEST(Coordinators, AResumeWaitsForADiskThatItNeedsAndThatStallsAsItJoins) {
     schedule.guests.gate = kNever;
     // A join leaves its syncs to the background, and the next one waits for those.
     schedule.hosts[0]->disk.added_sync_time = 3s;
-    Command& killed = schedule.resume();
-    schedule.on_order = [&](const Order&) { schedule.world.kill(*killed.process); };
-    schedule.finish(killed);
+    Command& frozen = schedule.resume();
+    schedule.on_order = [&](const Order&) { frozen.process->paused_until = schedule.world.scheduler.now + 1h; };
+    ASSERT_TRUE(schedule.run_until_next<Prepare>());
+    schedule.on_order = [](const Order&) {};
     schedule.hosts[0]->disk.added_sync_time = 0s;
     schedule.expect_completed(schedule.resume());
-    schedule.on_order = [](const Order&) {};
   });
 }
 

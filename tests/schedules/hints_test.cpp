@@ -54,5 +54,20 @@ TEST(Hints, OfAddedHostsOutlastATakeoverThatAttachWatches) {
   });
 }
 
+TEST(Hints, AreInTheFolderOnceAnAdditionIsReportedThoughAttachIsBehind) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(2, 2);
+    schedule.guests.intervals = 200;
+    schedule.guests.time_for_interval = 600ms;
+    Machine& desk = detach(schedule).machine;
+    Command& attached = attach(schedule, &desk);
+    const HostId added = schedule.add_host();
+    schedule.run_for(1s);
+    attached.process->paused_until = schedule.world.scheduler.now + 5s;
+    ASSERT_EQ(schedule.finish(add(schedule, added, &desk)).reason, "");
+    EXPECT_THAT(desk.disk.find(std::string(kResults) + "/hosts.json")->bytes, testing::HasSubstr("host2:7400"));
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

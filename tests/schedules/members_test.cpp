@@ -160,16 +160,36 @@ TEST(Members, AnyHostMayFailWhileOneComesOrGoes) {
 
 TEST(Members, NoneBecomesAWitnessBecauseADeadWorkersHostIsTheLastToReport) {
   for_each_seed(4, [](uint64_t) {
-    Schedule schedule(3, 3);
-    schedule.guests.count = 6;
-    schedule.guests.repeat = false;
+    Schedule schedule(5, 5);
+    schedule.guests.count = 10;
+    schedule.guests.repeat = true;
     schedule.guests.gate = records::start_of(2);
-    schedule.run();
+    schedule.settings.host_timeout = 20s;
+    Command& run = schedule.run();
     schedule.run_for(1s);
-    schedule.inflict(Fault::kWorkerDies, 0);
-    schedule.cut(*schedule.hosts[0], schedule.commands.back().machine, 50ms);
-    ASSERT_TRUE(schedule.run_until_next<Prepare>() && schedule.run_until_next<Prune>());
-    EXPECT_EQ(schedule.ledger().members().size(), 3U);
+    // Its worker dies after its promise, so the host is asked to go on with its workers, and then closes their links.
+    bool has_died = false;
+    schedule.delay_of = [&](const Notice& notice) {
+      if (!std::holds_alternative<Promised>(notice.body) || &schedule.world.machine() != schedule.hosts[2] ||
+          std::exchange(has_died, true)) {
+        return 0s;
+      }
+      schedule.after(1s, [&] { schedule.inflict(Fault::kWorkerDies, 0); });
+      return 2s;
+    };
+    bool is_delayed = false;
+    schedule.on_notice = [&](const Notice& notice) {
+      const auto* trouble = std::get_if<Trouble>(&notice.body);
+      if (trouble != nullptr && &schedule.world.machine() == schedule.hosts[0]) {
+        is_delayed |= trouble->kind == Trouble::Kind::kCannotReplay;
+        schedule.cut(*schedule.hosts[0], run.machine, 50ms);
+      }
+    };
+    schedule.kill_agent(1);
+    schedule.run_for(5s);
+    EXPECT_TRUE(is_delayed);
+    EXPECT_EQ(schedule.ledger().members().size(), 4U);
+    schedule.on_notice = [](const Notice&) {};
   });
 }
 

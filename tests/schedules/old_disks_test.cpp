@@ -294,5 +294,26 @@ TEST(OldDisks, ResumeGoesOnFromAWholeHistoryIfTheLongerHasLostALog) {
   });
 }
 
+TEST(OldDisks, StopDoesNotSucceedOnOneOfTwoThatMayBeOld) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    make_long(schedule);
+    detach(schedule);
+    ASSERT_TRUE(retire(schedule, 1));
+    await_saving(schedule, 2);
+    const Disk::File snapshot = schedule.hosts[0]->disk.back_up();
+    schedule.start_agent(1);
+    await_saving(schedule, 3);
+    schedule.kill_agent(1);
+    schedule.kill_agent(2);
+    schedule.roll_back(0, snapshot);
+    schedule.start_agent(0);
+    schedule.run_for(1s);
+    EXPECT_THAT(schedule.finish(stop(schedule)).reason, HasSubstr("its disk may be an old one"));
+    schedule.heal();
+    EXPECT_EQ(schedule.finish(stop(schedule)).reason, "");
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

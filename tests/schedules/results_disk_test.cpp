@@ -67,5 +67,23 @@ TEST(Collect, ALateAnswerInARunThatGoesOnIsNoLoss) {
   });
 }
 
+TEST(Collect, FindsTheSetupThatAResumeHasReplacedSinceItsSurvey) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.gate = records::start_of(3);
+    Command& run = schedule.run();
+    schedule.run_until([&] { return run.summary.saved_until_ns > 0; });
+    Command& collecting = schedule.collect();
+    schedule.cut(collecting.machine, *schedule.hosts[0]);
+    schedule.run_for(1s);
+    schedule.start_command(nullptr, [](const Invocation& invocation) {
+      return resume_run(invocation, {.run = kRun, .adjust = [](RunSettings& its) {
+                                       its.checkpoint_every = Duration(78'187'493'530);
+                                     }});
+    });
+    EXPECT_GT(schedule.finish(collecting).saved_until_ns, 0) << collecting.summary.reason;
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

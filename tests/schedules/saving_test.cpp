@@ -286,5 +286,35 @@ TEST(Saving, CollectCountsNoProofThatOnlyOneHostGotBeforeTheOtherWasStopped) {
   });
 }
 
+TEST(Saving, TheSummaryCountsNoCopyOnAHostThatIsBackWithAnEmptyDisk) {
+  for_each_seed(4, [](uint64_t seed) {
+    const bool is_wiped = seed % 4 < 2;
+    Schedule schedule(3, 3);
+    schedule.guests.count = 1;
+    schedule.guests.intervals = 100;
+    schedule.guests.time_for_interval = 500ms;
+    Command& run = schedule.run();
+    await_saving(schedule, 3);
+    const Hosts holders = schedule.audit.holders_of(schedule.ledger().logs().front());
+    const HostId host = seed % 2 == 0 ? *holders.begin() : *holders.rbegin();
+    // The repair takes long.
+    schedule.on_order = [&](const Order& order) {
+      if (std::holds_alternative<List>(order.body) || std::holds_alternative<Start>(order.body)) {
+        schedule.delay_of = [](const Notice& notice) {
+          return std::holds_alternative<Obtained>(notice.body) ? 6s : 0s;
+        };
+      }
+    };
+    is_wiped ? schedule.wipe(host) : schedule.kill_agent(host);
+    schedule.run_for(500ms);
+    schedule.start_agent(host);
+    schedule.run_for(3s);
+    EXPECT_EQ(run.summary.copies, is_wiped ? 1U : 2U);
+    schedule.on_order = [](const Order&) {};
+    schedule.delay_of = [](const Notice&) { return 0s; };
+    EXPECT_TRUE(schedule.run_until([&] { return run.summary.copies == 2; }, 30s));
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

@@ -273,6 +273,8 @@ void Reporter::tick(const Leader& leader) {
   if (!line.held_by_host.empty()) {
     usage_[line.held_by_host].held_back_seconds += line.wall_seconds - last_line_.wall_seconds;
   }
+  // Nothing is shown during a repair.
+  summary_is_stale_ |= summary_.copies > std::max(leader.count_copies().value_or(CopyCount{}).hosts, 1U);
   if ((summary_is_stale_ || line.epoch != summary_.epoch) && is_ready(summary_written_)) {
     refresh_summary(leader);
     write_summary_in_background();

@@ -390,7 +390,12 @@ std::set<std::string> Site::fetch_disputed_steps(const std::vector<Contact>& con
 Setup Site::fetch_setup(const std::vector<Contact>& contacts) const {
   for (HostId host = 0; host < contacts.size(); ++host) {
     // Its host may be able to mend one that is damaged.
-    if (auto setup = decode_setup(fetch_file(host, contacts[host].facts, kSetupFile))) {
+    auto setup = decode_setup(fetch_file(host, contacts[host].facts, kSetupFile));
+    // A `resume` may have replaced it since the survey, by one of another length.
+    if (!setup && contacts[host].facts.setup_checksum != 0) {
+      setup = decode_setup(fetch_file(host, inquire(address_book_, host, {}).facts, kSetupFile));
+    }
+    if (setup) {
       return std::move(*setup);
     }
   }

@@ -97,6 +97,7 @@ CaretakerNews Caretaker::answer(const CaretakerCall& call) {
   CaretakerNews news{.hears_coordinator = coordinator_ && WallClock::now() < heard_at_ + timeout / 2,
                      .can_stand = has_quorum_ && (deputy_ || (is_on_duty() && WallClock::now() >= stands_from_)),
                      .is_draining = agent_.is_draining(),
+                     .may_be_old = seat_.vote.version() == found_on_disk_,
                      .setbacks = setbacks_};
   if (deputy_ && !deputy_->hangs()) {
     news.coordinates = true;

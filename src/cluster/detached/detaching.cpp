@@ -246,7 +246,12 @@ bool stop_run(const std::filesystem::path& cluster_file, const std::string& run,
   Onlooker onlooker(cluster_file, results, run);
   onlooker.require_detached();
   const Canvass& found = onlooker.found();
-  if (!onlooker.has_quorum() && !(onlooker.is_over() && found.ledger().outcome)) {
+  // The run would go on with the hosts that it has had since that snapshot.
+  const auto has_quorum = [&] {
+    const auto may_be_old = [](const auto& each) { return each.second.may_be_old; };
+    return onlooker.has_quorum() && !(found.rests_on_one_of_two() && std::ranges::any_of(found.answers(), may_be_old));
+  };
+  if (!has_quorum() && !(onlooker.is_over() && found.ledger().outcome)) {
     throw NoQuorum(onlooker.describe_standstill());
   }
   if (onlooker.custody().holder == Custody::Holder::kCommand && !found.ledger().outcome && found.is_at_work()) {
@@ -261,7 +266,7 @@ bool stop_run(const std::filesystem::path& cluster_file, const std::string& run,
     if (onlooker.has_given_up()) {
       throw NoQuorum(onlooker.describe_standstill() + ". The run may not have stopped");
     }
-    if (onlooker.has_quorum() && !found.is_with_command() && !onlooker.ask_to_stop(term) &&
+    if (has_quorum() && !found.is_with_command() && !onlooker.ask_to_stop(term) &&
         onlooker.commit(without_coordinator) == CustodyChange::Result::kCommitted) {
       break;
     }

@@ -39,13 +39,23 @@ AddressBook local_hosts(const std::vector<HostEntry>& entries, const std::string
   return {*key, run, addresses, kTimeToAnswer};
 }
 
-// Every host that the folder knows of may be switched off next. A command that has the folder keeps the list itself.
+// Every host that the folder knows of may be switched off next. A command that has the folder keeps the list itself,
+// but may be held up by a silent host.
 void leave_hints(const ResultsFolder& folder, const Site& site) {
+  const Hosts members = site.ledger().members();
+  const auto lists_them = [&] {
+    return std::ranges::all_of(members, [&, listed = folder.hosts()](HostId host) {
+      return std::ranges::count(listed, site.ledger().charter.hosts[host].address.text(), &HostEntry::address) > 0;
+    });
+  };
+  const WallTime limit = WallClock::now() + time_to_await_coordinator(0s);
+  while (is_locked(folder.path()) && !lists_them() && WallClock::now() < limit) {
+    std::this_thread::sleep_for(kAskEvery);
+  }
   if (!folder.summary().value_or(Summary{}).detached || is_locked(folder.path())) {
     return;
   }
   std::vector<HostEntry> entries = folder.hosts();
-  const Hosts members = site.ledger().members();
   for (HostId host = 0; HostEntry & found : site.host_entries({site.ledger().charter.hosts})) {
     entries.resize(std::max<size_t>(entries.size(), host + 1));
     found.state = members.contains(host) ? "member" : found.state;

@@ -49,6 +49,8 @@ EpochDriver::EpochDriver(Team team, const Policy& policy, History inherited, Dep
     team_.runners.insert(worker.host);
   }
   found_copies_ = holdings_.count_copies(inherited.ledger, std::bind_front(&Roster::machine_of, &team_.roster));
+  copies_at_hand_ =
+      holdings_.count_claimed_copies(inherited.ledger, std::bind_front(&Roster::machine_of, &team_.roster));
   awaits_pruning_ = counts_on_pruning(inherited);
   const engine::Plan restored = deployment_.restored();
   if (const auto& replay = deployment_.replay) {

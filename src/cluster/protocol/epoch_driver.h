@@ -94,6 +94,8 @@ class EpochDriver {
   [[nodiscard]] bool repaired() const { return has_all_copies() && entering_.empty(); }
   // Of the logs. Nothing while there are none, or while a host that is away may have some that are being made again.
   [[nodiscard]] std::optional<CopyCount> count_copies() const;
+  // What this epoch's own hosts had as the last repair began.
+  [[nodiscard]] const std::optional<CopyCount>& copies_at_hand() const { return copies_at_hand_; }
   [[nodiscard]] const std::optional<std::string>& short_of_copies() const {
     return unclaimed_ ? unclaimed_ : patrol_.short_of_copies();
   }
@@ -175,6 +177,7 @@ class EpochDriver {
   Delivery repair_;
   std::map<std::string, Hosts> keepers_;   // Of each file that it is for.
   std::map<std::string, size_t> crowded_;  // As in a Keeping.
+  std::optional<CopyCount> copies_at_hand_;
   std::optional<CopyCount> found_copies_;  // As the epoch began.
   Shipment surplus_;                       // To be shed once the repair is done.
   bool awaits_pruning_ = false;

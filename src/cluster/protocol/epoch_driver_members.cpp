@@ -124,6 +124,7 @@ void EpochDriver::repair_again() {
   patrol_.start_over();
   repair_ = {};
   found_copies_.reset();
+  copies_at_hand_.reset();
   surplus_.clear();
   holdings_ = {};
   unlisted_ = hosts_of(proposal().ledger.electorates.back());
@@ -142,6 +143,8 @@ void EpochDriver::on_listed(HostId host, const Listed& answer) {
   if (!unlisted_.empty()) {
     return;
   }
+  copies_at_hand_ =
+      holdings_.count_claimed_copies(proposal().ledger, std::bind_front(&Roster::machine_of, &team_.roster));
   const History settled = settled_history();
   // An election waits for the hosts that had it.
   if (const std::vector<StoredFile> lost = holdings_.unclaimed(settled.files()); !lost.empty()) {

@@ -62,9 +62,13 @@ std::vector<StoredFile> Holdings::unclaimed(std::vector<StoredFile> files) const
 
 std::optional<CopyCount> Holdings::count_copies(const Ledger& ledger,
                                                 const std::function<uint64_t(HostId)>& machine_of) const {
+  return std::ranges::includes(claimants_, ledger.members()) ? count_claimed_copies(ledger, machine_of) : std::nullopt;
+}
+
+std::optional<CopyCount> Holdings::count_claimed_copies(const Ledger& ledger,
+                                                        const std::function<uint64_t(HostId)>& machine_of) const {
   const std::vector<StoredFile> logs = ledger.logs();
-  if (logs.empty() ||
-      !std::ranges::all_of(ledger.members(), [this](HostId host) { return claimants_.contains(host); })) {
+  if (logs.empty()) {
     return std::nullopt;
   }
   CopyCount count;

@@ -24,6 +24,9 @@ class Holdings {
   // Of the ledger's logs. Nothing is known while one of its members has made no claim.
   [[nodiscard]] std::optional<CopyCount> count_copies(const Ledger& ledger,
                                                       const std::function<uint64_t(HostId)>& machine_of) const;
+  // Whatever the others may have.
+  [[nodiscard]] std::optional<CopyCount> count_claimed_copies(const Ledger& ledger,
+                                                              const std::function<uint64_t(HostId)>& machine_of) const;
 
   // What each host must have before its workers can restore `manifest` under `plan`.
   [[nodiscard]] Shipment to_restore(const Team& team, const CheckpointManifest& manifest,

@@ -19,6 +19,9 @@ constexpr Duration kRestWhileKeptOut = 2s;
 
 void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
   roster_.connect(host, machine, now_);
+  if (!vote.accepted) {
+    away_with_copies_.erase(host);
+  }
   // A rehearsal's epoch that a host would refuse must not be put to the vote.
   const bool outbids_rehearsal = rehearsal_ && vote.promised > rehearsal_->team().epoch;
   highest_epoch_ = std::max(highest_epoch_, vote.promised.number + (outbids_rehearsal ? 1 : 0));
@@ -329,6 +332,9 @@ void Leader::leave_out(const LeaveOut& decision, bool was_plain) {
     return end(*verdict);
   }
   roster_.disconnect(host, was_plain, now_);
+  if (driver_ && driver_->depends_on(host)) {
+    away_with_copies_.insert(host);
+  }
   if (membership_) {
     membership_->forget(host);
   }
@@ -401,7 +407,13 @@ std::optional<std::pair<HostId, Duration>> Leader::longest_silent() const {
 }
 
 std::optional<CopyCount> Leader::count_copies() const {
-  return copies_left_ ? CopyCount{*copies_left_, 1} : driver_ ? driver_->count_copies() : std::nullopt;
+  if (copies_left_ || !driver_) {
+    return copies_left_ ? std::optional(CopyCount{*copies_left_, 1}) : std::nullopt;
+  }
+  const std::optional<CopyCount> count = driver_->count_copies();
+  const std::optional<CopyCount>& at_hand = driver_->copies_at_hand();
+  const bool are_too_few = at_hand && at_hand->hosts + away_with_copies_.size() < driver_->proposal().ledger.copies();
+  return !count && are_too_few ? at_hand : count;
 }
 
 void Leader::note_lack_of_copies(const Holdings& holdings, const Ledger& ledger) {
@@ -594,6 +606,9 @@ void Leader::start_driver(const Election& election, History history) {
   }
   no_replay_because_.clear();
   recovery_.begin_epoch(deployment.placed());
+  // An earlier coordinator may have lost a host, and not yet made its copies again.
+  away_with_copies_.merge(latest_ ? history.ledger.members() : hosts_of(undrained_hosts(history.ledger.charter)));
+  std::erase_if(away_with_copies_, [&](HostId host) { return team.voters.contains(host); });
   recoveries_.note_members(history.ledger.members(), team.members);
   history.ledger.recoveries = recoveries_.entries();
   if (Custody& custody = history.ledger.custody; !policy_.is_deputy && custody.holder != Custody::Holder::kCommand) {
@@ -624,7 +639,10 @@ void Leader::start_driver(const Election& election, History history) {
 }
 
 void Leader::advance_driver(EpochDriver& driver) {
-  copies_left_ = driver.repaired() ? std::nullopt : copies_left_;
+  if (driver.repaired()) {
+    copies_left_.reset();
+    away_with_copies_.clear();
+  }
   if (driver.has_made_room()) {
     return call_election();
   }

@@ -147,6 +147,7 @@ class Leader {
   Roster roster_{policy_.host_timeout};
   RecoveryPolicy recovery_{policy_, io_, roster_};
   std::optional<uint32_t> copies_left_;  // Of a log that has been found to have too few.
+  Hosts away_with_copies_;               // Lost since the last repair, and not back with an empty disk.
   RecoveryLog recoveries_;
   std::optional<Verdict> verdict_;
 

@@ -52,8 +52,9 @@ struct CaretakerNews {
   bool hears_coordinator = false;
   bool can_stand = false;  // It looks after the run, last reached a quorum, and has no coordinator that hangs.
   bool is_draining = false;
+  bool may_be_old = false;  // It has accepted no ledger since its agent started, so its disk may be a snapshot.
   Setbacks setbacks;
-  SIMCLOCK_FIELDS(seat, coordinates, bulletin, hears_coordinator, can_stand, is_draining, setbacks)
+  SIMCLOCK_FIELDS(seat, coordinates, bulletin, hears_coordinator, can_stand, is_draining, may_be_old, setbacks)
 };
 
 // A Prepare, or with `history` a Commit, of an epoch that only changes the run's custody. Answered with the host's

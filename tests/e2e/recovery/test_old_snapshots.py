@@ -1,6 +1,8 @@
-"""host0 is restored from when its run had two hosts. The run has since grown, gone on and been stopped."""
+"""Disks that are restored from snapshots, after their run has gone on and been stopped."""
 
 import shutil
+
+import pytest
 
 from support.harness import Run
 from support.open_bugs import on_the_way, open_bug
@@ -34,3 +36,37 @@ def test_resume_does_not_go_on_from_a_snapshot_of_when_the_run_had_two_hosts(sim
         shutil.copytree(snapshot, rig.data(0))
         rig.start_agent(0)
     rig.resume(simclock.fresh_path("results"), cluster=first_hosts, run=run.summary["run"]).wait(1)
+
+
+@pytest.mark.parametrize(
+    "detached", [False, pytest.param(True, marks=open_bug("the hosts go by the longer history, and fail the run"))]
+)
+def test_a_run_goes_on_from_a_whole_history_if_the_longer_has_lost_a_log(simclock, make_rig, detached):
+    def stop_at(run, seconds):
+        run_to(run, gate, seconds).process.terminate()
+        return run.wait(1)
+
+    with on_the_way(), simclock.held_at(1) as gate:
+        rig = make_rig(3)
+        first = stop_at(rig.start(TICKERS, checkpoint_every="100ms"), 1)
+        rig.kill_agent(1)
+        rig.kill_agent(2)
+        snapshot = shutil.copytree(rig.data(1), simclock.folder / "snapshot", ignore=shutil.ignore_patterns("scratch"))
+        rig.start_agent(1)
+        second_folder = shutil.copytree(first.dir, simclock.fresh_path("results"))
+        stop_at(rig.resume(first.dir), 3)
+        rig.kill_agent(0)
+        rig.kill_agent(1)
+        shutil.rmtree(rig.data(1))
+        shutil.copytree(snapshot, rig.data(1))
+        for log in rig.data(0).glob("runs/*/records/*.log"):
+            log.unlink()
+        rig.start_agent(1)
+        rig.start_agent(2)
+        gate.move_to(2 * 10**9)
+        stop_at(rig.resume(second_folder), 2)
+        rig.start_agent(0)
+    run = rig.resume(second_folder, detach=detached).wait()
+    if detached:
+        run = rig.command("attach", second_folder, second_folder).wait()
+    assert run.digest == simclock.run(TICKERS).digest

@@ -31,9 +31,17 @@ Storm::Climate Storm::draw_climate() {
        .detached = 0.1},
       {.deeds = {&Storm::black_out, &Storm::resume, &Storm::collect}, .host_counts = {3, 5}},
       {.deeds = {&Storm::move_host, &Storm::change_addresses, &Storm::drain, &Storm::resume}, .host_counts = {3, 4, 5}},
-      {.deeds = {&Storm::resume, &Storm::stop, &Storm::strike_command, &Storm::terminate, &Storm::add},
+      {.deeds = {&Storm::resume, &Storm::stop, &Storm::overtake_stop, &Storm::strike_command, &Storm::terminate,
+                 &Storm::add},
        .host_counts = {2, 3, 4}},
       {.deeds = {&Storm::replace_hosts, &Storm::attach, &Storm::stop}, .host_counts = {2, 2, 3}, .at_home = 0.8}};
+  // Such a seed takes as long as five others.
+  if (world().random.chance(0.01)) {
+    return {.deeds = {&Storm::collect, &Storm::collect, &Storm::crash_host},
+            .host_counts = {9, 10},
+            .least_bouts = 3,
+            .one_guest = 1};
+  }
   return world().random.chance(0.4) ? plain : any_of(others);
 }
 

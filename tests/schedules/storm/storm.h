@@ -107,9 +107,11 @@ class Storm {
   void interrupt();
   void attach();
   void stop();
+  void overtake_stop();
   void collect();
   Command& collect_at(Machine* desk, bool must_succeed);
   void add();
+  void add_behind_firewall(HostId host);
   void add_host(HostId host);
   HostId buy_host(HostId like);
   void drain();

@@ -231,6 +231,17 @@ void Storm::stop() {
   });
 }
 
+// A `stop` is suspended at any instant, and wakes once the run has been resumed.
+void Storm::overtake_stop() {
+  stop();
+  Command& stopping = errands_.back().command;
+  await_any_instant();
+  struck_desks_.insert(&stopping.machine);
+  stopping.process->paused_until = world_.scheduler.now + 4s;
+  resume();
+  schedule_.run_up_to(4s);
+}
+
 void Storm::collect() {
   Command& command = collect_at(pick_desk(), false);
   if (&command.machine != home_ && random_.chance(0.5)) {
@@ -286,10 +297,26 @@ void Storm::add() {
     host = last_picked_ = buy_host(host);
     if (random_.chance(0.15)) {
       cut_off({host}, 1h);
+    } else if (random_.chance(0.15)) {
+      return add_behind_firewall(host);
     }
   }
   if (!is_being_changed(host)) {
     add_host(host);
+  }
+}
+
+// Only the coordinator reaches it. The command must end all the same.
+void Storm::add_behind_firewall(HostId host) {
+  schedule_.run_for(400ms);
+  const bool was_whole = disturbances_ == 0 && !audit_.may_fork;
+  trouble(host);
+  for (Machine* other : hosts_) {
+    other == hosts_[host] || other == chronicle_.coordinator ? void() : schedule_.cut(*hosts_[host], *other);
+  }
+  add_host(host);
+  if (was_whole) {
+    await_errands();
   }
 }
 

@@ -120,6 +120,8 @@ void Storm::black_out() {
   }
   if (random_.chance(0.3)) {
     schedule_.run_up_to(15s);
+  } else if (random_.chance(0.1)) {
+    schedule_.run_for(30s);
   }
 }
 
