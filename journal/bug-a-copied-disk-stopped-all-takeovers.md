@@ -11,3 +11,4 @@
 **Test:** `OldDisks.ACopyThatJoinsBesideItsOriginalBecomesAnotherDisk`.
 
 **Failed tries and cost:** to tell the two apart by their numbers would have mended the takeover alone. Drains and releases go by the id too.
+The first fix also renamed a disk in a `resume` that then found no majority, and took the first in the file for the original. A tester found that, and `AResumeWithoutAMajorityRenamesNoDiskAndOneWithItOnlyTheCopy` shows it.

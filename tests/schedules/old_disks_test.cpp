@@ -315,5 +315,29 @@ TEST(OldDisks, StopDoesNotSucceedOnOneOfTwoThatMayBeOld) {
   });
 }
 
+TEST(OldDisks, AResumeWithoutAMajorityRenamesNoDiskAndOneWithItOnlyTheCopy) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    make_long(schedule);
+    schedule.run();
+    schedule.heal();
+    schedule.roll_back(schedule.add_host(), schedule.hosts[0]->disk.back_up());
+    schedule.heal();
+    const auto disk_of = [&](HostId host) { return Audit::vote_of(*schedule.hosts[host]).disk; };
+    const uint64_t disk = disk_of(0);
+    schedule.cluster_file = "key_file: key\nhosts: [host3:7400, host0:7400, host1:7400, host2:7400]\n";
+    schedule.kill_agent(1);
+    schedule.kill_agent(2);
+    EXPECT_THAT(schedule.finish(schedule.resume()).reason, HasSubstr("no majority"));
+    EXPECT_EQ(disk_of(0), disk);
+    EXPECT_EQ(disk_of(3), disk);
+    schedule.heal();
+    schedule.resume();
+    await_saving(schedule, 4);
+    EXPECT_EQ(disk_of(0), disk);
+    EXPECT_NE(disk_of(3), disk);
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

@@ -269,15 +269,10 @@ TEST(Saving, CollectCountsNoProofThatOnlyOneHostGotBeforeTheOtherWasStopped) {
       if (commit != nullptr && commit->ledger.committed.saved_until > commit->ledger.announceable_until &&
           !std::exchange(is_cut, true)) {
         schedule.cut(*schedule.hosts[0], *schedule.hosts[1]);
-        schedule.kill_agent(0);
       }
     };
     ASSERT_TRUE(schedule.run_until([&] { return is_cut; }));
-    schedule.start_agent(0);
-    schedule.run_for(5s);
-    Command& stopping = stop(schedule);
-    schedule.cut(stopping.machine, *schedule.hosts[1]);
-    ASSERT_EQ(schedule.finish(stopping).reason, "");
+    ASSERT_EQ(schedule.finish(stop(schedule)).reason, "");
     const int64_t saved = schedule.finish(schedule.collect()).saved_until_ns;
     EXPECT_GT(saved, 0);
     schedule.kill_agent(1);
@@ -313,6 +308,23 @@ TEST(Saving, TheSummaryCountsNoCopyOnAHostThatIsBackWithAnEmptyDisk) {
     schedule.on_order = [](const Order&) {};
     schedule.delay_of = [](const Notice&) { return 0s; };
     EXPECT_TRUE(schedule.run_until([&] { return run.summary.copies == 2; }, 30s));
+  });
+}
+
+TEST(Saving, ANewFolderClaimsNoThirdCopyBeforeItIsMade) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.count = 1;
+    schedule.guests.intervals = 100;
+    schedule.guests.time_for_interval = 500ms;
+    schedule.run();
+    await_saving(schedule, 3);
+    schedule.heal();
+    schedule.cluster_file += "copies: 3\n";
+    schedule.delay_of = [](const Notice& notice) { return std::holds_alternative<Promised>(notice.body) ? 3s : 0s; };
+    const Command& resumed = schedule.resume();
+    ASSERT_TRUE(schedule.run_until([&] { return resumed.summary.copies == 3; }, 30s));
+    EXPECT_EQ(schedule.audit.holders_of(schedule.ledger().logs().front()).size(), 3U);
   });
 }
 

@@ -56,7 +56,10 @@ Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& si
     host.disk = beginning.adopts.empty() || host.is_drained ? host.disk : std::nullopt;
   }
   if (summary.virtual_seconds == 0) {
-    summary.copies = std::min<size_t>(beginning.hosts.hosts.size(), setup.setup.settings.copies);
+    // The folder may be newer than the run, and a third copy only asked for. A count will show it.
+    const uint32_t most =
+        site.ledger().logs().empty() ? setup.setup.settings.copies : std::min(site.ledger().copies(), 2U);
+    summary.copies = std::min<size_t>(beginning.hosts.hosts.size(), most);
   }
   Reporter reporter(folder, setup.setup.scenario, std::move(summary), site.host_entries(beginning.hosts),
                     invocation.observer, invocation.began);
@@ -202,7 +205,7 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
                           !resumption.as_new_run);
   if (resumption.is_by_deputy) {
     gatherer.keep_only_spare_copy();
-  } else if (!resumption.as_new_run && is_repeatable(setup.setup.scenario)) {
+  } else if (!resumption.as_new_run && !invocation.detaches && is_repeatable(setup.setup.scenario)) {
     for (const auto& [host, problem] : hosts_of_broken_history(surveyed, gatherer)) {
       surveyed[host] = {.problem = problem};
       beginning.contacts[host].reject(problem);

@@ -10,6 +10,7 @@
 #include "base/parallel.h"
 #include "cluster/agent/traits.h"
 #include "cluster/coordinator/killed_tries.h"
+#include "cluster/coordinator/site.h"
 #include "cluster/protocol/lineage.h"
 #include "cluster/transport/wire.h"
 #include "engine/plan/cost_model.h"
@@ -57,7 +58,10 @@ Hosts find_copied_disks(const Coordinator::Beginning& beginning) {
       }
     }
   }
-  return copies;
+  // A command that finds no majority must change nothing.
+  const std::map<HostId, Vote> votes = votes_of(beginning.contacts);
+  const std::optional<History> newest = newest_history(votes);
+  return newest && lacking_quorum(newest->ledger, votes) ? Hosts{} : copies;
 }
 
 Policy policy_for(const Setup& setup, const RecordGatherer& gatherer, const Coordinator::Beginning& beginning) {

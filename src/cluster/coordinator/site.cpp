@@ -27,12 +27,18 @@ constexpr Duration kTimeToReachRemote = 5s;
 // For orders and for reading files, and as many again while either is being replaced.
 constexpr uint64_t kDescriptorsPerHost = 4;
 
-// A host that was replaced has the same number as its successor, and a backup the same disk as its original.
-std::vector<size_t> newest_first(const std::vector<Contact>& contacts) {
+// A host that was replaced has the same number as its successor, and a backup the same disk as its original. Of equals,
+// the first is the one that is where the charter says.
+std::vector<size_t> newest_first(const std::vector<Contact>& contacts, const std::vector<HostAddress>& addresses,
+                                 const Charter& charter) {
   std::vector<size_t> positions(contacts.size());
   std::iota(positions.begin(), positions.end(), 0);
-  std::ranges::stable_sort(positions, std::greater{},
-                           [&](size_t position) { return contacts[position].facts.vote.version(); });
+  std::ranges::stable_sort(positions, std::greater{}, [&](size_t position) {
+    const Facts& facts = contacts[position].facts;
+    const HostId own = facts.host.value_or(charter.hosts.size());
+    return std::pair(facts.vote.version(),
+                     own < charter.hosts.size() && charter.hosts[own].address == addresses[position]);
+  });
   return positions;
 }
 
@@ -61,7 +67,7 @@ std::vector<std::optional<HostId>> recognise(const std::vector<Contact>& contact
         own < hosts.size() && is_it(hosts[own]) ? own : std::ranges::find_if(hosts, is_it) - hosts.begin();
     known.offer(position, number < hosts.size() ? std::optional(number) : std::nullopt);
   };
-  for (const size_t position : newest_first(contacts)) {
+  for (const size_t position : newest_first(contacts, addresses, charter)) {
     if (const Contact& contact = contacts[position]; contact.channel) {
       offer(position, [&](const ListedHost& host) { return host.disk == contact.facts.vote.disk; });
     }
@@ -264,7 +270,7 @@ std::vector<Contact> Site::survey_all(Reach reach) {
 // A drained host's number is not free, since its entry is what keeps its disk out.
 std::vector<Contact> Site::arrange(std::vector<Contact> contacts, const std::vector<std::optional<HostId>>& known,
                                    const std::function<bool(size_t position)>& keeps) {
-  std::vector<size_t> kept = newest_first(contacts);
+  std::vector<size_t> kept = newest_first(contacts, address_book_.addresses, ledger_.charter);
   std::erase_if(kept, std::not_fn(keeps));
   Numbering numbering{std::vector<std::optional<HostId>>(contacts.size())};
   std::ranges::for_each(kept, [&](size_t position) { numbering.offer(position, known[position]); });

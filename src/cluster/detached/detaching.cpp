@@ -189,6 +189,7 @@ Summary detach_run(Invocation invocation, const std::function<Summary(const Invo
   bool has_committed = false;
   bool may_leave = false;
   const std::function<int()> by_user = invocation.interrupts;
+  invocation.detaches = true;
   invocation.observer.on_commit = [&] { has_committed = true; };
   invocation.observer.on_repaired = [&] { may_leave = true; };
   invocation.interrupts = [&] { return may_leave && by_user() == 0 ? kInterruptsToEndAtOnce : by_user(); };

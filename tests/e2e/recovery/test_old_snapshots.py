@@ -66,7 +66,7 @@ def test_a_run_goes_on_from_a_whole_history_if_the_longer_has_lost_a_log(simcloc
         gate.move_to(2 * 10**9)
         stop_at(rig.resume(second_folder), 2)
         rig.start_agent(0)
-    run = rig.resume(second_folder, detach=detached).wait()
+    run = rig.resume(second_folder, detach=detached or None).wait()
     if detached:
         run = rig.command("attach", second_folder, second_folder).wait()
     assert run.digest == simclock.run(TICKERS).digest
