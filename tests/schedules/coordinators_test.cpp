@@ -219,5 +219,21 @@ TEST(Coordinators, AResumeWaitsForADiskThatItNeedsAndThatStallsAsItJoins) {
   });
 }
 
+TEST(Coordinators, AResumeWhoseConnectionsAllBreakInItsElectionBeginsWithEveryHost) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.gate = records::start_of(2);
+    schedule.run();
+    schedule.heal();
+    Command& resumed = schedule.resume();
+    ASSERT_TRUE(schedule.run_until_next<Prepare>());
+    // As a rival's election has the hosts do.
+    schedule.world.network.reset_connections(resumed.machine, 1);
+    schedule.agents[0]->paused_until = schedule.world.scheduler.now + 400ms;
+    ASSERT_TRUE(schedule.run_until_next<Commit>());
+    EXPECT_EQ(schedule.ledger().members().size(), 3U);
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

@@ -69,5 +69,42 @@ TEST(Hints, AreInTheFolderOnceAnAdditionIsReportedThoughAttachIsBehind) {
   });
 }
 
+TEST(Hints, CollectFollowsCopiesToHostsThatWereAddedSinceItsSurvey) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(2, 2);
+    schedule.guests.count = 1;
+    schedule.guests.intervals = 400;
+    schedule.guests.time_for_interval = 300ms;
+    schedule.run();
+    await_saving(schedule, 2);
+    const auto add_one = [&] {
+      const HostId added = schedule.add_host();
+      schedule.run_for(500ms);
+      ASSERT_EQ(schedule.finish(add(schedule, added)).reason, "");
+    };
+    add_one();
+    const Instant saved = schedule.ledger().announceable_until;
+    Command& collecting = schedule.collect();
+    // It writes nothing but its lock before it has surveyed the hosts.
+    Disk& disk = collecting.machine.disk;
+    while (!disk.find(std::string(kResults) + "/summary.json")) {
+      schedule.world.scheduler.wait(&disk.writes, schedule.world.scheduler.now + 1ms);
+    }
+    collecting.process->paused_until = schedule.world.scheduler.now + 1h;
+    add_one();
+    for (const HostId old : {0, 1}) {
+      ASSERT_EQ(schedule.finish(drain(schedule, old)).reason, "");
+      schedule.wipe(old);
+    }
+    schedule.audit.follows_hosts = false;
+    schedule.world.kill(*schedule.commands.front().process);
+    schedule.remove(2, kLogsFolder);
+    schedule.end_faults();
+    const Summary& collected = schedule.finish(collecting);
+    EXPECT_EQ(collected.status, "interrupted") << collected.reason;
+    EXPECT_GE(collected.saved_until_ns, to_ns(saved));
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

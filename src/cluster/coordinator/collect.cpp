@@ -155,6 +155,23 @@ void try_guessed_ledger(const Ledger& ledger, const ResultsFolder& folder, Site&
   }
 }
 
+// In a run that goes on, what seems lost may have moved to a host that has joined since the survey.
+std::optional<AddressBook> hosts_with_new_members(const Site& surveyed) {
+  const AddressBook& found = surveyed.address_book();
+  if (found.is_local || surveyed.ledger().outcome) {
+    return std::nullopt;
+  }
+  Site site({found.key, found.run, {}, found.host_timeout});
+  add_addresses(site.address_book().addresses, found.addresses);
+  site.survey_run();
+  if (site.ledger().version <= surveyed.ledger().version ||
+      std::ranges::includes(surveyed.ledger().members(), site.ledger().members())) {
+    return std::nullopt;
+  }
+  std::erase(site.address_book().addresses, HostAddress{});
+  return site.address_book();
+}
+
 // What only a coordinator measures stays as it wrote it, or else at 0.
 void complete_usage(const ResultsFolder& folder, const Ledger& ledger, const scenario::Scenario& scenario,
                     uint64_t hosts) {
@@ -307,6 +324,11 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   folder.mend_progress();
   records::add_shadow_layout(setup.scenario, folder.path());
   folder.write(summary);
+  if (auto hosts = failure ? hosts_with_new_members(site) : std::nullopt) {
+    Invocation again = invocation;
+    again.hosts = std::move(hosts);
+    return collect_in(folder, again, std::move(summary));
+  }
   if (failure) {
     throw std::runtime_error(*failure);
   }

@@ -14,6 +14,7 @@ namespace {
 
 const Verdict kSuperseded{Verdict::Kind::kSuperseded, "another coordinator has taken over the run", Remedy::kSuccessor};
 constexpr Duration kRestWhileKeptOut = 2s;
+constexpr Duration kTimeToCallAgain = 1s;
 
 }  // namespace
 
@@ -349,6 +350,10 @@ void Leader::leave_out(const LeaveOut& decision, bool was_plain) {
   note_fault(host_name(host), blame(host, cause), roster_.last_heard(host));
   if (election_) {
     election_->forget(host);
+    // A rival's election does that to sound hosts. With just the first that are back, one real loss could stop the run.
+    if (!has_led() && was_plain && !roster_.of(host).went_silent) {
+      called_again_.try_emplace(host, now_ + kTimeToCallAgain);
+    }
   } else if (driver_ && driver_->can_dismiss(host)) {
     recoveries_.resumed_from(recoveries_.high_water(), 0);
     driver_->dismiss(host, now_);
@@ -502,6 +507,10 @@ void Leader::advance() {
 
 void Leader::advance_election(const Election& election) {
   if ((cut_search_ && !cut_search_->advance(now_)) || election.votes().size() < roster_.connected().size()) {
+    return;
+  }
+  const auto is_awaited = [this](const auto& each) { return now_ < each.second && !roster_.is_connected(each.first); };
+  if (!has_led() && std::ranges::any_of(called_again_, is_awaited)) {
     return;
   }
   if (cut_search_) {

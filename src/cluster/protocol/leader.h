@@ -144,6 +144,8 @@ class Leader {
   WallTime now_;
   WallTime back_at_;    // When this coordinator last woke from being stopped.
   WallTime rested_at_;  // When hosts that were left out for their own trouble are first called again.
+  std::map<HostId, WallTime>
+      called_again_;  // Those whose connections broke before it had led, and until when each is awaited.
   Roster roster_{policy_.host_timeout};
   RecoveryPolicy recovery_{policy_, io_, roster_};
   std::optional<uint32_t> copies_left_;  // Of a log that has been found to have too few.

@@ -9,7 +9,9 @@ from support.tickers import TICKERS
 def test_a_run_goes_on_without_its_first_host_after_a_shutdown_host_by_host(simclock, make_rig):
     with on_the_way(), simclock.held_at(1) as gate:
         rig = make_rig(3)
-        run = run_to(rig.start(TICKERS, cluster=rig.cluster_file([0, 1], spares=[2]), checkpoint_every="100ms"), gate, 1)
+        run = run_to(
+            rig.start(TICKERS, cluster=rig.cluster_file([0, 1], spares=[2]), checkpoint_every="100ms"), gate, 1
+        )
         rig.agents[2].terminate()
         assert rig.agents[2].wait(120) == 0
         run.process.terminate()

@@ -49,6 +49,8 @@ TESTS_OF = {
         "a_last_large_file_is_collected_however_much_of_it_is_damaged",
     ],
     "An old disk of a small run": ["resume_does_not_go_on_from_a_snapshot_of_when_the_run_had_two_hosts"],
+    "A shutdown host by host": ["a_run_goes_on_without_its_first_host_after_a_shutdown_host_by_host"],
+    "A broken history": ["a_run_goes_on_from_a_whole_history_if_the_longer_has_lost_a_log"],
     "Hidden keys": ["a_key_is_known_deep_in_an_archive_of_the_hosts"],
     "Runs of 0.4.0 and earlier": [
         "a_table_shows_no_noise_of_a_sum_that_0_4_0_took_although_its_scenario_is_gone",
