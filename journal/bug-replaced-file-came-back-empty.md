@@ -40,7 +40,7 @@ We left that: it keeps more than was synced, and `test_a_power_loss_takes_exactl
 It was built later, in "Let a commit save a page that ext4 zeroes in part", and taken out again. Of 148 drawn sequences, those that differed from a VM by more than
 zeros at a file's end fell from nine to six. But three of the six were new in kind, with a file longer than ext4's, and in two more we saved a page beside a direct write that
 ext4 did not. And three fault tests failed, since each holds to the byte that a kill takes what was not synced. To stay exact, they would have had to know which pages have their places.
-Losing those bytes is the safe side for a test of a store, so the promise stays. `test_a_commit_saves_a_page_that_was_zeroed_in_part` is expected to fail.
+Losing those bytes is the safe side for a test of a store, so it stayed out, [until a second try](bug-a-kill-lost-a-partly-zeroed-page.md).
 
 Pages that Linux would write for their age or for lack of memory still save nothing: see [power-loss.md](power-loss.md).
 

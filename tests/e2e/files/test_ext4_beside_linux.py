@@ -7,11 +7,9 @@ import shutil
 import pytest
 
 from support.harness import PROGRAMS
-from support.open_bugs import beside_linux
 
 KINDS = ["vm", "process"]
-# For a longer hunt, set this to the number of power losses in each of four guests. From about 15 it meets a known
-# difference, in the page at which a file was truncated or extended: see docs/accuracy.md.
+# For a longer hunt, set this to the number of power losses in each of four guests.
 BOOTS = int(os.environ.get("DRAWN_POWER_LOSSES", 5))
 
 
@@ -66,7 +64,7 @@ def test_a_file_that_is_replaced_with_no_sync_is_saved_by_the_next_commit(simclo
     assert run.stdout("a") == left
 
 
-@beside_linux("a kill is promised to take what was not synced")
+@pytest.mark.parametrize("kind", KINDS)
 def test_a_commit_saves_a_page_that_was_zeroed_in_part(simclock, kind):
     script = """
         [ -e log ] && exec head -qc 3 cut grown gapped punched plain

@@ -235,3 +235,20 @@ def test_the_hard_links_of_a_volume_stay_one_file(simclock, kind):
     image = busybox_image(simclock, folder("data"), file("data/one", "old"), hard_link("data/other", "data/one"))
     guest = {"kind": kind, "image": image, "mounts": {"/data": {"volume": "data"}}}
     assert output_of(simclock, {**guest, "run": ["sh", "-c", "echo new > /data/one; cat /data/other"]}) == "new"
+
+
+@pytest.mark.parametrize("kind", ["process", pytest.param("vm", marks=open_bug("the overlay shows its layers"))])
+@pytest.mark.parametrize(
+    "fact",
+    [
+        "os.fstat(file).st_dev == os.stat('/data').st_dev",
+        "os.fstat(file).st_ino == next(os.scandir('/data')).inode()",
+        "os.unlink('/data/table') or os.fstat(file).st_nlink == 0",
+    ],
+    ids=["device", "inode", "links"],
+)
+def test_a_mounted_files_numbers_agree_with_its_folder(simclock, kind, fact):
+    (simclock.folder / "data").mkdir()
+    (simclock.folder / "data/table").write_text("rows")
+    run = python(f"file = os.open('/data/table', os.O_RDONLY); print({fact})")
+    assert output_of(simclock, {"kind": kind, "cpu": "free", "run": run, "mounts": {"/data": "data"}}) == "True"

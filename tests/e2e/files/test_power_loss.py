@@ -286,7 +286,7 @@ def test_writeback_counts_from_the_oldest_change_that_is_still_unsynced(simclock
     "steps, events",
     [
         (
-            "os.pwrite(fd, b'x', 8192); time.sleep(2); change();"
+            "os.ftruncate(fd, 4096); os.fsync(fd); os.pwrite(fd, b'x', 8192); time.sleep(2); change();"
             "os.pwrite(os.open('file', os.O_WRONLY | os.O_DSYNC), b'x', 8192)",
             [],
         ),

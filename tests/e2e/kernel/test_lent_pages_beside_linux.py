@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.open_bugs import output_of
+from support.open_bugs import beside_linux, output_of
 from support.python_guests import BOTH_KINDS, answer_to, python
 from support.small_programs import compile_c
 
@@ -153,3 +153,25 @@ os.unlink("file"), os.close(file)
 print(os.read(out, 20000).count(b"x"))
 """
     assert answer_to(simclock, kind, script, events=[{"at": "5s", "kill": "a"}]) == "19999"
+
+
+@beside_linux("only streams keep track of lent pages, and only files lend them")
+@pytest.mark.parametrize(
+    "lend",
+    [
+        "out, into = os.pipe(); libc.vmsplice(into, (ctypes.c_long * 2)(address, 3), 1, 0)",
+        "out = udp.fileno(); udp.bind(('127.0.0.1', 7000)), udp.connect(udp.getsockname()), os.sendfile(out, file, 0, 3)",
+    ],
+    ids=["vmsplice", "udp"],
+)
+def test_an_overwrite_shows_in_these_lent_pages_too(simclock, kind, lend):
+    script = f"""
+import socket
+file, udp = uncached_file(), socket.socket(type=socket.SOCK_DGRAM)
+view = mmap.mmap(file, 0)
+address = ctypes.addressof(ctypes.c_char.from_buffer(view))
+{lend}
+view[:3] = b"new"
+print(os.read(out, 3).decode())
+"""
+    assert answer_to(simclock, kind, script) == "new"

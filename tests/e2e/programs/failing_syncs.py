@@ -45,15 +45,74 @@ def map_file():
     return call("mmap", 0, MOST, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, fd, 0)
 
 
+def pages_in(start, end):
+    return set(range(start // PAGE, -(-end // PAGE)))
+
+
+class Ordering:
+    """ext4's one rule by which a commit saves bytes that nobody synced: a placed page that it has zeroed in part."""
+
+    def __init__(self):
+        self.placed = {
+            page for page in pages_in(0, len(present)) if os.lseek(fd, page * PAGE, os.SEEK_HOLE) > page * PAGE
+        }
+        self.written, self.zeroed, self.size, self.must_commit = set(), set(), len(present), False
+
+    def zero_at(self, at):
+        self.zeroed |= pages_in(at, at) & self.placed
+
+    def write(self, start, end):
+        old, page_end = len(present), -(-len(present) // PAGE) * PAGE
+        if end > old and start < page_end and pages_in(old, old) & self.placed:
+            self.size, self.must_commit = min(end, page_end), True
+        if start > old:
+            self.zero_at(old)
+        self.written |= pages_in(start, end) - self.placed
+
+    def free(self, start, end):
+        for pages in self.placed, self.written:
+            pages -= set(range(-(-start // PAGE), end // PAGE))
+        self.must_commit = True
+
+    def resize(self, size):
+        self.zero_at(min(size, len(present)))
+        self.free(size, MOST)
+        self.size = size
+
+    def punch(self, start, end):
+        if start < len(present):
+            self.free(start, MOST if end > len(present) else end)
+            self.zero_at(start), self.zero_at(end)
+
+    def begin_sync(self, start=0, end=MOST, only_data=False):
+        """For one that fails too."""
+        new = self.written & pages_in(start, end)
+        self.placed |= new
+        self.written -= new
+        self.zeroed -= pages_in(start, end)
+        if start < len(present):
+            self.size = max(self.size, min(end, len(present)))
+        if new or self.must_commit or not only_data:
+            starts = [page * PAGE for page in self.zeroed if page * PAGE < self.size]
+            steps.extend((put, at, present[at : min(at + PAGE, self.size)]) for at in starts)
+            self.zeroed, self.must_commit = set(), False
+
+
+def put(image, at, data):
+    resize(image, max(len(image), at + len(data)))
+    image[at : at + len(data)] = data
+
+
 def write(at, data):
-    resize(present, max(len(present), at + len(data)))
-    present[at : at + len(data)] = data
+    ordering.write(at, at + len(data))
+    put(present, at, data)
 
 
 def journal(start, end, size=None):
     """Bytes that become zeros, and a new size."""
-    steps.append((start, end, size))
-    zero(present, *steps[-1])
+    ordering.punch(start, end) if size is None else ordering.resize(size)
+    steps.append((zero, start, end, size))
+    zero(present, start, end, size)
 
 
 def zero(image, start, end, size):
@@ -63,8 +122,8 @@ def zero(image, start, end, size):
 
 def snapshot(start=0, end=MOST):
     image = bytearray(saved)
-    for step in steps:
-        zero(image, *step)
+    for apply, *step in steps:
+        apply(image, *step)
     if start < (end := min(end, len(present))):
         resize(image, max(len(image), end))
         image[start:end] = present[start:end]
@@ -78,6 +137,7 @@ def confirm(image, step_count):
 
 
 def sync_in_background():
+    ordering.begin_sync()
     before = snapshot()
     request = ctypes.create_string_buffer(struct.pack("16xHhI40x", IOCB_CMD_FSYNC, 0, fd))
     assert call("syscall", SYS_IO_SUBMIT, context, 1, ctypes.byref(ctypes.pointer(request))) == 1
@@ -124,6 +184,8 @@ def store_in_a_child():
         ctypes.memset(view + at, 7, 1)
         os._exit(syncs and succeeds(os.fsync, fd))
     write(at, b"\7")
+    if syncs:
+        ordering.begin_sync()
     # The child's sync is confirmed at the instant of its exit, as computing is free.
     if os.wait()[1] != 0:
         confirm(*snapshot())
@@ -134,7 +196,7 @@ disk_works_until = time.monotonic() + 0.3
 fd = open_file()
 os.fsync(fd)
 present = bytearray(os.pread(fd, MOST, 0))
-saved, steps = bytearray(present), []
+saved, steps, ordering = bytearray(present), [], Ordering()
 show("found", present)
 chance = random.Random(f"{sys.argv[1]} {zlib.crc32(present)}")
 view, context = map_file(), ctypes.c_long()
@@ -143,12 +205,18 @@ while True:
     change()
     first = chance.randrange(MOST // PAGE) * PAGE
     match chance.randrange(60):
-        case 0 if succeeds(os.fsync, fd):
-            confirm(*snapshot())
-        case 1 if call("msync", view + first, min(MOST - first, 9 * PAGE), MS_SYNC) == 0:
-            confirm(*snapshot(first, first + 9 * PAGE))
-        case 2 if succeeds(os.fsync, os.open(".", os.O_RDONLY)):
-            confirm(*snapshot(0, 0))
+        case 0:
+            ordering.begin_sync()
+            if succeeds(os.fsync, fd):
+                confirm(*snapshot())
+        case 1:
+            ordering.begin_sync(first, first + 9 * PAGE, only_data=True)
+            if call("msync", view + first, min(MOST - first, 9 * PAGE), MS_SYNC) == 0:
+                confirm(*snapshot(first, first + 9 * PAGE))
+        case 2:
+            ordering.begin_sync(0, 0)
+            if succeeds(os.fsync, os.open(".", os.O_RDONLY)):
+                confirm(*snapshot(0, 0))
         case 3:
             sync_in_background()
         case 4 if present:

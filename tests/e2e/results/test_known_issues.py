@@ -22,8 +22,9 @@ TESTS_OF = {
         "a_clock_read_costs_about_its_price",
     ],
     "Files": [
-        "a_commit_saves_a_page_that_was_zeroed_in_part",
+        "an_overwrite_shows_in_these_lent_pages_too",
         "the_hosts_hard_links_are_one_file",
+        "a_mounted_files_numbers_agree_with_its_folder",
     ],
     "Mappings": [
         "a_private_mapping_goes_to_the_free_address_that_it_hints_at",

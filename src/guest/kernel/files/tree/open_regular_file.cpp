@@ -81,7 +81,11 @@ Result<size_t> OpenRegularFile::write_at(Thread& thread, UserBuffer& buffer, uin
   } else if (file().pages() != nullptr) {
     file().loans().end(Pages::touched_by(offset, buffer.remaining()));
   }
+  const uint64_t old_size = file().size();
   const size_t written = TRY(file().write(offset, buffer));
+  if (offset > old_size && !is_direct()) {
+    file().note_zeroing_at(old_size);
+  }
   const uint64_t added = machine::page_ceil(file().size()) - old_end;
   thread.kernel().charge(&scenario::Profile::file_page, added / machine::kPageSize);
   if (FilePages* pages = file().pages()) {

@@ -10,7 +10,10 @@
 namespace simclock::kernel {
 
 OrderedData::OrderedData(RegularFile& file, Transaction made_in)
-    : file_(file), layout_changed_in_(made_in), placed_end_(machine::page_ceil(file.size())) {}
+    : file_(file),
+      layout_changed_in_(made_in),
+      placed_end_(machine::page_ceil(file.size())),
+      size_in_journal_(file.size()) {}
 
 Transaction OrderedData::running() const { return file_.volume().journal().running(); }
 
@@ -37,6 +40,7 @@ bool OrderedData::note_write(uint64_t offset, uint64_t length, uint64_t old_size
   const bool does = offset + length > old_size && std::max(offset, old_size) < placed_end_;
   if (does) {
     note_layout_change(Pages::touched_by(old_size, offset + length - old_size));
+    size_in_journal_ = std::max(size_in_journal_, std::min(offset + length, placed_end_));
   }
   return does;
 }
@@ -71,13 +75,36 @@ void OrderedData::note_direct_write(uint64_t offset, uint64_t length) {
 }
 
 void OrderedData::before_cached_change(uint64_t offset, uint64_t length) {
+  gather_zeroed_pages();
   if (boost::icl::intersects(written_directly_, bytes_of_pages(Pages::touched_by(offset, length)))) {
     gather_direct_writes();
   }
 }
 
+void OrderedData::note_zeroing_at(uint64_t offset) {
+  const FilePages& pages = *file_.pages();
+  const FileRange page = bytes_of_pages(Pages::touched_by(offset, 1));
+  if (offset != page.lower() && pages.disk().with_data.contains(pages.touched_by(offset, 1)) &&
+      !boost::icl::intersects(new_, page)) {
+    gather_zeroed_pages();
+    zeroed_ += page;
+    zeroed_in_ = running();
+    join_next_sync();
+  }
+}
+
+void OrderedData::gather_zeroed_pages() {
+  if (zeroed_.empty() || zeroed_in_ == running()) [[likely]] {
+    return;
+  }
+  const FileRanges zeroed = std::exchange(zeroed_, {});
+  for (const FileRange& bytes : parts_in(zeroed, FileRange(0, file_.has_unsynced_changes() ? size_in_journal_ : 0))) {
+    early_writes_.at(add_early_write(bytes, true)).transaction = zeroed_in_;
+  }
+}
+
 void OrderedData::note_size() {
-  const uint64_t size = file_.size();
+  const uint64_t size = size_in_journal_ = file_.size();
   note_layout_change({});
   is_being_rewritten_ |= size == 0;
   placed_end_ = machine::page_ceil(size) <= placed_end_ ? end_of_last_page() : placed_end_;
@@ -89,6 +116,10 @@ void OrderedData::note_size() {
 void OrderedData::note_sync(ChangeAges::Mark mark, uint64_t offset, uint64_t length) {
   next_sync_ = mark + 1;
   place(bytes_of_pages(Pages::touched_by(offset, length)));
+  zeroed_ -= FileRange(offset, offset + length);
+  if (offset < file_.size()) {
+    size_in_journal_ = std::max(size_in_journal_, std::min(offset + length, file_.size()));
+  }
   if (offset < file_.size() && offset + length >= file_.size()) {
     placed_end_ = end_of_last_page();
   }
@@ -202,6 +233,8 @@ void OrderedData::note_close() {
 
 // The commit that would save these also deletes the file.
 void OrderedData::note_gone() {
+  gather_zeroed_pages();
+  zeroed_.clear();
   gather_direct_writes();
   abandon_if(
       [&](const EarlyWrite& write) { return write.transaction == running() && savable(write, running() - 1).empty(); });
@@ -229,6 +262,7 @@ FileRanges OrderedData::savable(const EarlyWrite& write, Transaction commit) con
 }
 
 OrderedData::Parts OrderedData::parts_saved_by(Transaction commit, DiskWork& work) {
+  gather_zeroed_pages();
   note_what_is_written();
   const FilePages& pages = *file_.pages();
   Parts parts;
@@ -264,7 +298,7 @@ void OrderedData::save(const Parts& parts) {
       }
     }
   }
-  if (early_writes_.empty() && written_directly_.empty()) {
+  if (early_writes_.empty() && written_directly_.empty() && zeroed_.empty()) {
     unlink();
   }
 }
@@ -273,6 +307,8 @@ void OrderedData::lose_power() {
   unlink();
   abandon_if([](const EarlyWrite&) { return true; });
   written_directly_.clear();
+  zeroed_.clear();
+  size_in_journal_ = file_.size();
   new_.clear();
   never_saved_.clear();
   is_being_rewritten_ = false;

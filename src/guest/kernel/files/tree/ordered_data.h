@@ -39,6 +39,9 @@ class OrderedData
   void note_direct_write(uint64_t offset, uint64_t length);
   // For any change but a direct write.
   void before_cached_change(uint64_t offset, uint64_t length);
+  // ext4 zeroes a page from or up to that offset. If the page has its place, this transaction's commit writes all of
+  // it.
+  void note_zeroing_at(uint64_t offset);
   // After a truncation, even to the same size.
   void note_size();
   void note_sync(ChangeAges::Mark mark, uint64_t offset, uint64_t length);
@@ -77,6 +80,8 @@ class OrderedData
   ChangeAges::Mark add_early_write(FileRange bytes, bool is_awaited);
   // Leaves those of the bytes whose writes have been started, and that the disk has yet to take.
   void keep_unwritten(FileRanges& bytes) const;
+  // Once their transaction has ended, and before they change again.
+  void gather_zeroed_pages();
   void note_what_is_written();
   void drop_writes_repeated_by(ChangeAges::Mark mark);
   // What of it has its place on the disk, once that transaction is committed.
@@ -99,6 +104,9 @@ class OrderedData
   bool is_being_rewritten_ = false;
   // Up to here an append needs no new place, so it changes the journal at once.
   uint64_t placed_end_ = 0;
+  uint64_t size_in_journal_;
+  FileRanges zeroed_;
+  Transaction zeroed_in_ = 0;
   FileRanges written_directly_;
   std::map<ChangeAges::Mark, EarlyWrite> early_writes_;
   std::map<ChangeAges::Mark, FileRanges> unwritten_;  // Of those.

@@ -336,6 +336,7 @@ Status RegularFile::resize(uint64_t size) {
     contents_.resize(size);
     // Growing leaves what is reserved past the new end.
     note_step({UndoLog::Kind::kResize, size, size < old_size ? kLargestSize : size});
+    note_zeroing_at(std::min(size, old_size));
   } else if (const uint64_t rest = kLargestSize - size;
              memory_pages_ || (pages_ && volume().disk().allocated.count_in(pages_->covered_by(size, rest)) > 0)) {
     // That is how a log gives back the room that it has reserved.
@@ -366,6 +367,8 @@ Status RegularFile::fill_with_zeros(uint64_t offset, uint64_t length, UndoLog::K
   }
   contents_.fill_with_zeros(start, end - start);
   note_step({how, offset, offset + length});
+  note_zeroing_at(offset);
+  note_zeroing_at(offset + length);
   after_change();
   return {};
 }
@@ -453,6 +456,12 @@ void RegularFile::clear_tail_for(uint64_t new_size) {
 void RegularFile::before_cached_change(uint64_t offset, uint64_t length) {
   if (ordered_data_) {
     ordered_data_->before_cached_change(offset, length);
+  }
+}
+
+void RegularFile::note_zeroing_at(uint64_t offset) {
+  if (ordered_data_) {
+    ordered_data_->note_zeroing_at(offset);
   }
 }
 

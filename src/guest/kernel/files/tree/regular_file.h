@@ -52,6 +52,8 @@ class RegularFile final
   Loans& loans() { return loans_; }
   // Comes before a write that is not direct.
   void before_cached_change(uint64_t offset, uint64_t length);
+  // See OrderedData.
+  void note_zeroing_at(uint64_t offset);
   Status resize(uint64_t size);
   Status fill_with_zeros(uint64_t offset, uint64_t length, UndoLog::Kind how = UndoLog::Kind::kHole);
   // How many of these bytes its mount has room for.
