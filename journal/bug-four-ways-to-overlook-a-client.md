@@ -7,10 +7,10 @@ A stopped client's output ended in mid-line at 4,096 bytes, and the lines that i
 
 **Cause:** a pause left no note. A command that had once finished in silence was taken for a chore. Own figures were kept by guest. A cut line counted only if it matched.
 
-**Fix:** guests note pauses, and a process that is paused at the end counts as ended by an event. Only a chore that never came due is left out. Own figures are kept by process.
+**Fix:** guests note pauses, and a process that is paused at the end counts as ended by an event. Only a chore that never began is left out. Own figures are kept by process.
 A client that never finished fails a metric's check if its last write had 1,024 bytes or more and ended in mid-line.
 
-**Test:** the last four in tests/e2e/studies/test_witnesses.py.
+**Test:** `test_a_client_that_is_paused_for_good_has_not_lasted` and the next three in tests/e2e/studies/test_witnesses.py.
 
 **Failed tries and cost:** failing for any unfinished line would fail a client that prints dots. Holding each `exec` to the bounds would fail a lag that is sampled each second and need only be 0 at last.
 A buffer that never filled, or that ends with a line as Python's does, leaves no sign.

@@ -12,4 +12,4 @@ The other way round, a check failed that named a silent server with `warn`, or w
 **Test:** tests/e2e/studies/test_witnesses.py, and `test_a_finished_set_up_does_not_vouch_for_killed_clients`.
 
 **Failed tries and cost:** a silent service that answers nobody, and that no client depends on, now needs `expect: running` or `any` if it is killed for good.
-Records of 0.11.0 have no such note, so a `collect` that judges one again takes such a killed server for a client too.
+Records of 0.11.0 have no such note, so `collect` keeps their verdicts.

@@ -28,6 +28,10 @@ Each of these sound runs has the same records as one that hides a failure, so it
   A grace of 10 s was weighed, and would pass the first. A client that ignores the signal has finished.
 - A silent `warn` process that has answered nobody may be an idle server or a client that hangs.
 
+One guess errs the other way. A `warn` client that another starts after, or connects to, is taken for a server, and may be killed in silence. Without that guess, each Compose file that kills a service for good would fail.
+So may one that has put itself in the background, like a daemon. One that sleeps before it leaves at a `SIGHUP` seems to have survived that, and output that stays in a buffer leaves no sign.
+Both kinds have an expected failure.
+
 ## The check
 test_witnesses.py runs four kinds of `expect` by six endings, silent and not, against a count and a number, with and without `from`. The table of answers was written from the promise before it was run.
 0.11.0 gets one of its 24 rows wrong.

@@ -37,7 +37,8 @@ struct StageNote {
 
 // That the guest has answered another as a server does, for the first time. Releases up to 0.11.0 did not note it.
 inline constexpr std::string_view kServingNote = "serving";
-// Nor these.
+// Nor these. The first comes before any process starts, and shows that the others would be there.
+inline constexpr std::string_view kNotYetServingNote = "not serving yet";
 inline constexpr std::string_view kPauseNote = "pause begins";
 inline constexpr std::string_view kResumeNote = "pause ends";
 

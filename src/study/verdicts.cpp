@@ -69,6 +69,7 @@ std::string xml_text(const std::string& text) {
 }  // namespace
 
 Verdicts::Verdicts(const Study& study, const std::vector<Point>& points, const fs::path& folder) {
+  std::map<std::string, std::string> point_by_run;
   for (const Point& point : points) {
     const fs::path results = folder / study.name_of(point);
     const cluster::Summary summary = summary_in(results);
@@ -79,7 +80,10 @@ Verdicts::Verdicts(const Study& study, const std::vector<Point>& points, const f
         check.failed.push_back({study.describe(point), study.name_of(point), detail, command_for(study, point)});
       }
     };
-    if (summary.status == "completed" || summary.status == "failed") {
+    if (const auto [first, is_new] = point_by_run.try_emplace(summary.run, study.describe(point));
+        !is_new && summary.status == "completed") {
+      add(completion_, false, "its folder holds the same run as that of " + first->second);
+    } else if (summary.status == "completed" || summary.status == "failed") {
       add(completion_, summary.status == "completed",
           summary.reason.empty() ? "see " + log_of(study.name_of(point)).string() : summary.reason);
     } else {

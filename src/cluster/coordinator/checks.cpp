@@ -29,6 +29,11 @@ class Judge {
   Judge(const Summary& summary, const scenario::Scenario& scenario, const fs::path& results)
       : summary_(summary), scenario_(scenario), run_(results), witnesses_(run_, scenario) {}
 
+  // Without the hosts' outcome, nothing says whose last line is whole.
+  [[nodiscard]] bool could_judge_again() const {
+    return summary_.finished_guests && !witnesses_.lack_notes_of_serving();
+  }
+
   Summary::Check make(const scenario::Check& check) {
     switch (check.kind) {
       case Kind::kMetric:
@@ -167,8 +172,7 @@ void describe_checks(Summary& summary, const scenario::Scenario& scenario, const
     Judge judge(summary, scenario, results);
     for (const scenario::Check& check : scenario.checks) {
       const auto earlier = summary.checks.find(check.name);
-      // Without the hosts' outcome, nothing says whose last line is whole.
-      const bool is_made = (check.kind == Kind::kCommand || !summary.finished_guests) &&
+      const bool is_made = (check.kind == Kind::kCommand || !judge.could_judge_again()) &&
                            earlier != summary.checks.end() &&
                            (earlier->second.passed ? records::is_kept_as_passed(results, check.name)
                                                    : earlier->second.detail != kUnfinished);

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "guest/core_folder.h"
 #include "records/store/guest_output.h"
 #include "rootfs/import/image.h"
 #include "scenario/guest_paths.h"
@@ -31,6 +32,12 @@ std::vector<std::pair<fs::path, fs::path>> kept_folders(const Guest& guest, cons
   return folders;
 }
 
+// `name` is relative to the guest's files in the results.
+bool is_written_by_simclock(const fs::path& name, const fs::path& in_guest) {
+  return name.native().starts_with(guest::kCrashFolderPrefix) ||
+         name.native().starts_with(guest::kSnapshotFolderPrefix) || in_guest.parent_path() == "/etc";
+}
+
 class Provenance {
  public:
   Provenance(const scenario::Scenario& scenario, const fs::path& results) : scenario_(scenario), results_(results) {
@@ -50,7 +57,8 @@ class Provenance {
       const auto folder =
           std::ranges::find_if(folders, [&](const auto& each) { return is_within(*entry, each.second); });
       const fs::path path = scenario::first_place_of(guest, rebased(*entry, folder->second, folder->first));
-      if (!may_be_given(guest, path, entry->file_size(absent)) && !may_be_copied(guest, path)) {
+      if (!is_written_by_simclock(entry->path().lexically_relative(folders.back().second), path) &&
+          !may_be_given(guest, path, entry->file_size(absent)) && !may_be_copied(guest, path)) {
         return true;
       }
     }

@@ -202,6 +202,10 @@ bool Services::signal_all(int signal) {
   for (size_t process = 0; process < services_.size(); ++process) {
     if (services_[process].runs && is_run(process)) {
       services_[process].signals_sent[signal] = kNever;
+      if (signal == SIGSTOP || (signal == SIGCONT && services_[process].is_halted)) {
+        services_[process].is_halted = signal == SIGSTOP;
+        note_for_checks(signal == SIGSTOP ? events::kPauseNote : events::kResumeNote);
+      }
       has_hit |= !services_[process].is_crashed;
       init_.signal(process, signal);
     }
@@ -335,6 +339,9 @@ void Services::start(size_t process) {
   if (all_that_run([](const Service& each) { return each.started_at != kNever; })) {
     give(Sign::kStarted);
   }
+  if (!std::exchange(has_started_any_, true)) {
+    note_for_checks(events::kNotYetServingNote);
+  }
   if (process != check_ && !spec_of(process).is_carrier()) {
     note_stage(process, Stage::kBegun);
   }
@@ -343,6 +350,7 @@ void Services::start(size_t process) {
 
 void Services::stop(size_t process) {
   Service& service = services_[process];
+  service.was_held_at_stop = service.is_halted || (init_.now() == resumed_at_ && init_.now() > service.stop);
   service.stop = kNever;
   service.told_to_stop = true;
   if (service.runs && process == check_) {
@@ -395,8 +403,8 @@ void Services::note_stage(size_t process, Stage stage) {
 void Services::note_exit(size_t process, int status, bool is_own_doing) {
   const scenario::Process& spec = spec_of(process);
   const bool is_as_expected = spec.expect.awaited() ? meets_expectation(spec, status, false) : status == 0;
-  // As after a pause.
-  const bool had_no_time = services_[process].started_at >= spec.stop.value_or(kNever);
+  const bool had_no_time =
+      services_[process].was_held_at_stop || services_[process].started_at >= spec.stop.value_or(kNever);
   // Any signal that it has not yet survived may have told it to leave.
   const bool was_sent_away =
       status == 0 && std::ranges::any_of(services_[process].signals_sent, [this](const auto& sent) {

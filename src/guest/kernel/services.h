@@ -96,8 +96,10 @@ class Services {
     Instant started_at = kNever;
     bool runs = false;
     bool told_to_stop = false;
-    bool has_defied_stop = false;  // Its time to leave was over when an event struck.
-    bool has_ended = false;        // And nothing is to start it again.
+    bool is_halted = false;         // By an event's SIGSTOP.
+    bool was_held_at_stop = false;  // By that, or by a pause.
+    bool has_defied_stop = false;   // Its time to leave was over when an event struck.
+    bool has_ended = false;         // And nothing is to start it again.
     bool has_succeeded = false;
     bool is_crashed = false;              // A crash has killed it, or is about to.
     bool is_swept = false;                // So has the restart of another process.
@@ -155,6 +157,7 @@ class Services {
   bool is_powered_ = false;
   bool is_held_ = false;  // By its `after`.
   bool has_settled_ = false;
+  bool has_started_any_ = false;
   bool has_served_ = false;
   bool has_one_died_ = false;  // Of a signal, since the power came on.
   std::array<bool, events::kSignNotes.size()> signs_given_{};

@@ -70,6 +70,14 @@ class Witnesses::Reader final : public RecordVisitor {
       witnesses_.notes_beginnings_ |= step->stage == Stage::kBegun;
       // A power loss notes a cut even of a process that has ended.
       Life& life = witnesses_.lives_.try_emplace({guest, step->process}, Life{step->stage}).first->second;
+      if (step->stage == Stage::kFailed) {
+        ++life.failures_in_a_row;
+        life.longest_until_failure = std::max(life.longest_until_failure, at - life.begun_at.value_or(at));
+      } else if (step->stage == Stage::kFinished) {
+        life.failures_in_a_row = 0;
+      } else if (step->stage == Stage::kBegun && life.begun_at) {
+        witnesses_.paused_.erase(guest);  // A SIGSTOP has held only its earlier life.
+      }
       life.failed_before_a_kill |= life.stage == Stage::kFailed && step->stage == Stage::kCut;
       life.stage = step->stage != Stage::kCut || life.stage == Stage::kBegun ? step->stage : life.stage;
       life.begun_at = step->stage == Stage::kBegun ? at : life.begun_at;
@@ -77,6 +85,8 @@ class Witnesses::Reader final : public RecordVisitor {
       writers_[{guest, writer->is_error_stream}] = writer->process;
     } else if (text == events::kServingNote) {
       witnesses_.serving_.insert(guest);
+    } else if (text == events::kNotYetServingNote) {
+      witnesses_.notes_serving_ = true;
     } else if (text == events::kPauseNote) {
       witnesses_.paused_.insert(guest);
     } else if (text == events::kResumeNote) {
@@ -113,6 +123,7 @@ class Witnesses::Hearing {
       guests.resize(all.scenario_.guests.size());
       std::iota(guests.begin(), guests.end(), 0);
     }
+    infers_servers_ = !heard.empty() || may_infer_servers(guests);
     for (const GuestId guest : guests) {
       for (uint32_t process = 0; process < all.scenario_.guests[guest].processes.size(); ++process) {
         if (all.is_due(guest, process)) {
@@ -145,6 +156,7 @@ class Witnesses::Hearing {
     bool has_reported = false;    // In its last.
     std::optional<Stage> last{};  // Nothing if it has neither begun nor been kept from that.
     bool has_begun = false;
+    bool keeps_failing = false;
     bool is_amid_buffer = false;
   };
 
@@ -172,9 +184,9 @@ class Witnesses::Hearing {
                     .has_spoken = heard_.contains(id) && heard_.at(id).contains(process),
                     .has_reported = all_.has_reported(heard_, id, process)};
     if (const auto life = all_.lives_.find({id, process}); life != all_.lives_.end()) {
-      // Only a `restart` makes up for a failure.
-      const bool has_failed = life->second.failed_before_a_kill && witness.spec->expect.kind == Expected::kWarn;
-      witness.last = has_failed && !witness.has_spoken ? Stage::kFailed : life->second.stage;
+      witness.last =
+          !witness.has_spoken && stays_failed(life->second, *witness.spec) ? Stage::kFailed : life->second.stage;
+      witness.keeps_failing = life->second.failures_in_a_row > 1;
       witness.has_begun = life->second.begun_at.has_value();
     }
     if (witness.last == Stage::kBegun && all_.paused_.contains(id)) {
@@ -183,6 +195,24 @@ class Witnesses::Hearing {
     witness.is_amid_buffer =
         all_.amid_buffer_.contains({id, process, false}) || all_.amid_buffer_.contains({id, process, true});
     return witness;
+  }
+
+  // Only a `restart` makes up for a failure, and only once the process has outlived those that failed.
+  [[nodiscard]] bool stays_failed(const Life& life, const scenario::Process& spec) const {
+    const bool always_tries_again = spec.restart.policy != scenario::Restart::Policy::kNever && spec.restart.most == 0;
+    const bool is_unproven = life.stage == Stage::kBegun && life.failures_in_a_row > 0 &&
+                             all_.run_.manifest.limit() - *life.begun_at < life.longest_until_failure;
+    return spec.expect.kind == Expected::kWarn && ((life.failed_before_a_kill && !always_tries_again) || is_unproven);
+  }
+
+  // A client may be scraped. If the scenario says who its servers are, one of the check's other guests must be spared.
+  [[nodiscard]] bool may_infer_servers(const std::vector<GuestId>& guests) const {
+    const auto is_spared = [&](GuestId id) {
+      return !keeps_running(all_.scenario_.guests[id]) &&
+             std::any_of(all_.lives_.lower_bound({id, 0}), all_.lives_.lower_bound({id + 1, 0}),
+                         [](const auto& life) { return life.second.stage != Stage::kCut; });
+    };
+    return std::ranges::none_of(all_.scenario_.guests, keeps_running) || std::ranges::any_of(guests, is_spared);
   }
 
   [[nodiscard]] Part part_of(GuestId id, const scenario::Process& spec) const {
@@ -202,8 +232,9 @@ class Witnesses::Hearing {
         (!names_guests_ || runs_any(guest, [](const scenario::Expectation& other) { return other.judged(); }))) {
       return Part::kHelper;
     }
-    return keeps_running(guest) || all_.serving_.contains(id) || depended_on_.contains(id) ? Part::kServer
-                                                                                           : Part::kClient;
+    return keeps_running(guest) || (infers_servers_ && all_.serving_.contains(id)) || depended_on_.contains(id)
+               ? Part::kServer
+               : Part::kClient;
   }
 
   void take(const Witness& witness) {
@@ -236,7 +267,8 @@ class Witnesses::Hearing {
         return !has_looked(witness) && !has_no_number_to_give(witness);
       case Part::kServer:
         return (names_guests_ ? !heard_.contains(witness.guest) : heard_.empty()) &&
-               (!witness.last || (witness.last == Stage::kFailed && witness.spec->expect.kind == Expected::kWarn));
+               (!witness.last || (witness.last == Stage::kFailed &&
+                                  (witness.spec->expect.kind == Expected::kWarn || witness.keeps_failing)));
       case Part::kHelper:
         break;
     }
@@ -277,7 +309,7 @@ class Witnesses::Hearing {
     }
     if (client.spec->role == Role::kExec) {
       const auto known = is_audit_.find(client.spec->arguments);
-      return !client.last && known != is_audit_.end() && !known->second;
+      return !client.has_begun && known != is_audit_.end() && !known->second;
     }
     return !names_guests_ && !client.spec->expect.awaited() && !has_heard_unawaited_client_;
   }
@@ -286,6 +318,7 @@ class Witnesses::Hearing {
   const Heard& heard_;
   bool names_guests_;
   bool takes_silence_;
+  bool infers_servers_ = true;
   std::set<GuestId> depended_on_ = names_guests_ ? std::set<GuestId>{} : depended_on(all_.scenario_);
   std::vector<Witness> witnesses_;
   std::map<Job, Peers> peers_;

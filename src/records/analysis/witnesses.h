@@ -36,6 +36,8 @@ class Witnesses {
   // The same for a client that never exited, and whose output breaks off where its buffer was full.
   [[nodiscard]] std::optional<std::string> find_unflushed(const std::vector<GuestId>& guests, const Heard& heard,
                                                           Silence silence) const;
+  // As those of 0.11.0 do, so that its servers would be taken for clients.
+  [[nodiscard]] bool lack_notes_of_serving() const { return notes_beginnings_ && !notes_serving_; }
   // A command may judge what any boot has printed, so this gives no times.
   [[nodiscard]] const Heard& all_that_printed() const { return printed_; }
 
@@ -48,6 +50,8 @@ class Witnesses {
     Stage stage;
     std::optional<Instant> begun_at{};
     bool failed_before_a_kill = false;
+    uint32_t failures_in_a_row = 0;
+    Duration longest_until_failure{};
   };
 
   [[nodiscard]] bool has_reported(const Heard& heard, GuestId guest, uint32_t process) const;
@@ -57,6 +61,7 @@ class Witnesses {
   const scenario::Scenario& scenario_;
   std::map<std::pair<GuestId, uint32_t>, Life> lives_;  // Of those that have begun, or were kept from that.
   bool notes_beginnings_ = false;
+  bool notes_serving_ = false;
   std::set<GuestId> serving_;
   std::set<GuestId> paused_;                                   // At the end.
   std::set<std::tuple<GuestId, uint32_t, bool>> amid_buffer_;  // With whether that is on the error stream.

@@ -114,3 +114,11 @@ def test_an_event_does_not_excuse_a_stop_that_was_defied_long_before(simclock, e
     guest = shell("trap '' TERM; sleep 99", expect="running", stop="2s")
     assert "had not obeyed" in simclock.run(complaints_of(guest, event | {"at": "20s"}), status=1).summary["reason"]
     simclock.run(complaints_of(guest, event | {"at": "3s"}))
+
+
+def test_a_server_that_fails_at_every_start_has_not_looked(simclock):
+    def scenario(script):
+        return complaints_of(shell(script, restart="always"), {"at": "2s", "kill": "c", "for": "1s"})
+
+    simclock.run(scenario("test -e ran && exit 1; touch ran; sync; sleep 99"), status=1)
+    simclock.run(scenario("test -e ran && sleep 99; touch ran; sync; exit 1"))

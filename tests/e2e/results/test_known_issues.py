@@ -43,6 +43,8 @@ TESTS_OF = {
         "a_read_only_second_place_shows_writes_beside_a_further_mount",
         "a_service_with_tty_writes_to_a_terminal",
     ],
+    "Unheard clients": ["a_client_that_never_got_to_report_fails_the_check"],
+    "Silent processes": ["a_silent_process_that_hides_nothing_fails_no_check"],
     "A VM": ["a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck"],
     "Heavy damage": [
         "a_last_log_is_collected_however_much_of_it_is_damaged",

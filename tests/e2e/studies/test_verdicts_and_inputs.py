@@ -195,3 +195,10 @@ def test_added_runs_do_not_speak_for_earlier_ones_that_are_damaged(simclock):
     assert "Verdict: passed" in simclock("status", study.dir).stdout
     (study.dir / "seed-1/guests/c/stdout").unlink()
     assert "does not hold its results" in simclock("run", scenario, seeds="2", out=study.dir, status=1).stderr
+
+
+def test_a_copy_of_one_run_does_not_stand_for_another(simclock):
+    study = simclock.run(napping(1), seeds="1..2", status=1)
+    shutil.rmtree(study.dir / "seed-2")
+    shutil.copytree(study.dir / "seed-1", study.dir / "seed-2")
+    assert "holds the same run as" in simclock("resume", study.dir, status=1).stdout

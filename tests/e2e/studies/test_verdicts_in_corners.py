@@ -1,8 +1,12 @@
 """Verdicts and saved states where two features meet. Each test first runs without its trigger."""
 
+import json
+import shutil
+
 import pytest
 
 from support.printing import shell
+from support.releases import RELEASED
 
 
 def counting(guests, *events, **metric):
@@ -60,3 +64,10 @@ def test_a_later_pick_does_not_change_the_past_of_a_state(simclock, action):
     later = simclock.run(scenario("700ms", pick), **{"from": "state"})
     assert later.digest == simclock.run(scenario("700ms", pick)).digest
     assert "differs" in simclock.run(scenario("800ms", pick), status=2, **{"from": "state"}).said
+
+
+def test_collect_keeps_a_verdict_of_0_11_0_whose_records_name_no_servers(simclock, tmp_path):
+    folder = shutil.copytree(RELEASED / "format-1-agents-8/judged", tmp_path / "judged")
+    simclock("collect", folder)
+    assert json.loads((folder / "summary.json").read_text())["verdict"] == "passed"
+    simclock("verify", folder)

@@ -4,6 +4,7 @@ import pytest
 
 from support.asserting import report, says
 from support.images import file
+from support.open_bugs import on_the_way, open_bug
 from support.printing import shell
 from support.projects import COMPLETED, add_image, both_kinds, project, service
 from support.small_programs import compile_c
@@ -223,3 +224,93 @@ def test_a_client_whose_buffer_is_lost_has_not_been_heard(simclock):
 
     assert failed_checks(simclock, scenario("")) == ["n"]
     assert failed_checks(simclock, scenario("-u")) == []
+
+
+def test_the_only_client_is_one_although_it_has_answered_a_server(simclock):
+    echo = compile_c(simclock, ECHO)
+    monitor = shell(f"sleep 0.5; {echo} 1 c; sleep 99", files=[echo], expect="running")
+    scenario = {"duration": "3s", "guests": {"c": {"run": [echo, "1"], "expect": "warn"}, "monitor": monitor}}
+    checks = judged_by(all=CHECKS["count-of-all"], it=CHECKS["count-of-it"])
+    assert failed_checks(simclock, scenario | checks | {"events": [{"at": "1s", "kill": "c"}]}) == ["all", "it"]
+
+
+def test_a_client_that_dies_in_every_life_has_not_lasted(simclock):
+    def scenario(script):
+        guests = {"c": shell(script, expect="warn", restart="on-failure")}
+        return {"duration": "3s", "guests": guests} | judged_by(stale=CHECKS["count-of-it"])
+
+    assert failed_checks(simclock, scenario("sleep 1; exit 3")) == ["stale"]
+    assert failed_checks(simclock, scenario("test -e tried && sleep 99; touch tried; sleep 1; exit 3")) == []
+
+
+@pytest.mark.parametrize("hold, release", [("pause", "resume"), ("STOP", "CONT")])
+def test_a_client_that_is_held_at_its_stop_has_not_lasted(simclock, hold, release):
+    def scenario(until):
+        steps = [("1ms", hold), (until, release)]
+        events = [{"at": at} | ({"signal": "c", "with": what} if what.isupper() else {what: "c"}) for at, what in steps]
+        guests = {"c": {"run": "sleep 99", "stop": "2s"}}
+        return {"duration": "9s", "guests": guests, "events": events} | judged_by(stale=CHECKS["count-of-it"])
+
+    assert failed_checks(simclock, scenario("3s")) == ["stale"]
+    assert failed_checks(simclock, scenario("1s")) == []
+
+
+@pytest.mark.parametrize(
+    "script, volumes, keys",
+    [("sh -c 'kill -SEGV $$' & sleep 2", [], {}), ("sleep 2", [], {"core_at": "500ms"}), ("sleep 2", ["v:/etc"], {})],
+    ids=["crash", "core_at", "etc"],
+)
+def test_what_simclock_writes_is_no_report(simclock, script, volumes, keys):
+    add_image(simclock, "box")
+    services = {"c": service("exec 2>&-; " + script, *volumes) | {"x-simclock": keys}}
+    scenario = composed(services, "process", {"at": "1s", "crash": "c"}, checks={"all": {"command": "true"}})
+    assert failed_checks(simclock, scenario, images="images") == ["all"]
+
+
+def test_a_known_chore_may_fall_in_an_outage(simclock):
+    guests = {"db": shell("sleep 99", expect="running"), "c": shell("echo n=0")}
+    chores = {"at": "1s", "every": "1s", "count": 3, "exec": "db", "command": "sync"}
+    scenario = {"duration": "5s", "guests": guests, "events": [chores, {"at": "1500ms", "kill": "db", "for": "1s"}]}
+    assert failed_checks(simclock, scenario | judged_by(n=CHECKS["number-of-all"])) == []
+
+
+def test_a_kill_may_fall_between_a_clients_tries(simclock):
+    client = shell("test -e tried && exit; touch tried; sync; sleep 1; exit 3", expect="warn", restart="on-failure")
+    scenario = {"duration": "5s", "guests": {"c": client}, "events": [{"at": "1050ms", "kill": "c", "for": "1s"}]}
+    assert failed_checks(simclock, scenario | judged_by(stale=CHECKS["count-of-it"])) == []
+
+
+@open_bug("nothing in the records tells these from a client that has hidden a failure")
+@pytest.mark.parametrize(
+    "guests, event",
+    [
+        ({"worker": shell("sleep 99", expect="warn")}, {"at": "1s", "kill": "worker"}),
+        ({"load": shell("trap true QUIT; sleep 2")}, {"at": "1s", "signal": "load", "with": "QUIT"}),
+        ({}, {"when": {"printed": "full", "by": "c"}, "exec": "c", "command": "sync"}),
+    ],
+    ids=["worker", "caught signal", "chore"],
+)
+def test_a_silent_process_that_hides_nothing_fails_no_check(simclock, guests, event):
+    scenario = {"duration": "3s", "guests": {"c": shell("sleep 2")} | guests, "events": [event]}
+    with on_the_way():
+        failed = failed_checks(simclock, scenario | judged_by(stale=CHECKS["count-of-all"]))
+    assert failed == []
+
+
+@open_bug("each of these looks like a server, or like a client that has done its work")
+@pytest.mark.parametrize(
+    "client, event",
+    [
+        (shell("sleep 2; echo stale; echo stale", expect="warn"), {"kill": "c"}),
+        (shell("(sleep 2; echo stale; echo stale) &"), {"kill": "c"}),
+        (shell("trap 'sleep 0.1; exit 0' HUP; sleep 2 & wait; echo stale; echo stale"), {"signal": "c", "with": "HUP"}),
+        (shell("(echo stale; echo stale; sleep 9) | sed ''", expect="warn"), {"signal": "c", "with": "CONT"}),
+    ],
+    ids=["depended on", "in the background", "slow to leave", "buffered"],
+)
+def test_a_client_that_never_got_to_report_fails_the_check(simclock, client, event):
+    guests = {"c": client, "reader": shell("sleep 2.5", after={"c": "started"})}
+    scenario = {"duration": "3s", "guests": guests, "events": [{"at": "1s"} | event]}
+    with on_the_way():
+        failed = failed_checks(simclock, scenario | judged_by(stale=CHECKS["count-of-all"]))
+    assert failed == ["stale"]
