@@ -7,6 +7,7 @@ import re
 
 import pytest
 
+from support.open_bugs import on_the_way, open_bug
 from support.printing import measured, shell
 from support.small_programs import compile_c
 
@@ -132,3 +133,15 @@ def test_a_report_of_damaged_records_fails(simclock):
     tape = next(run.dir.glob("records/*.tape"))
     tape.write_bytes(tape.read_bytes()[:180] + b"damaged!" + tape.read_bytes()[188:])
     assert "no figures" in simclock("report", run.dir, status=1).stderr and (run.dir / "report.html").exists()
+
+
+@open_bug("a port's last sample also has packets that left after the end, so it is divided by a whole interval")
+def test_the_use_of_a_link_in_a_run_that_ends_amid_an_interval(simclock):
+    access = {"bandwidth": "10Mbps", "queue": "10KB"}
+    flood = {"run": "ping -q -f -l 5 -s 1400 a", "user": "root", "expect": "any", "access": access}
+    with on_the_way():
+        run = simclock.run({"duration": "30ms", "guests": {"a": {"run": "sleep 9", "expect": "running"}, "b": flood}})
+        simclock("report", run.dir)
+        assert sum(8 * packet["bytes"] for packet in run.trace() if packet["src"] == "b") > 0.6 * 10e6 * 0.03
+        (row,) = (row for row in csv.DictReader((run.dir / "links.csv").open()) if row["from"] == "b")
+    assert float(row["peak_use"]) > 0.5

@@ -45,6 +45,7 @@ TESTS_OF = {
     ],
     "Unheard clients": ["a_client_that_never_got_to_report_fails_the_check"],
     "Silent processes": ["a_silent_process_that_hides_nothing_fails_no_check"],
+    "Peak use": ["the_use_of_a_link_in_a_run_that_ends_amid_an_interval"],
     "A VM": ["a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck"],
     "Heavy damage": [
         "a_last_log_is_collected_however_much_of_it_is_damaged",
