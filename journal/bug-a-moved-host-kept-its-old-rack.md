@@ -8,6 +8,6 @@
 
 **Fix:** the disk decides who a host is, and the request its address and rack. An address at which nobody answers is no change.
 
-**Test:** `Additions.PutADrainedHostIntoTheRackThatTheyName` and `FindAHostThatHasMovedAndSoDoesResumeWithTheSameFile`.
+**Test:** `Additions.PutADrainedHostIntoTheRackThatTheyName` and `FindAHostThatHasMovedAndSoDoesResume`.
 
 **Failed tries and cost:** none.

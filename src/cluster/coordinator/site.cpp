@@ -177,8 +177,8 @@ bool Site::file_agrees_with_ledger() const {
 }
 
 void Site::take_file_as_hint() {
-  listed_ = {};
-  list_ = {};
+  is_hint_ = true;
+  listed_.copies.reset();
 }
 
 void Site::reap() {
@@ -293,7 +293,7 @@ std::vector<Contact> Site::arrange(std::vector<Contact> contacts, const std::vec
     list_.hosts.resize(by_number.size());
     ListedHost& host = list_.hosts[number];
     host = known[position] ? ledger_.charter.hosts[number] : ListedHost{};
-    if (position < in_file.size()) {
+    if (position < in_file.size() && !(is_hint_ && known[position])) {
       heed_file(host, in_file[position], contacts[position].facts.machine_id);
     }
     host.address = address_book_.addresses[position];
@@ -330,8 +330,12 @@ std::vector<Contact> Site::survey_to_resume(Lineup lineup) {
     }
   } else {
     const auto known = recognise(contacts, address_book_.addresses, ledger_.charter, listed_.hosts.size());
+    const Hosts answering = answering_hosts(contacts);
     contacts = arrange(std::move(contacts), known, [&](size_t position) {
       const std::optional<HostId> number = known[position];
+      if (is_hint_ && !number && !answering.contains(position)) {
+        return false;
+      }
       if (position < listed_.hosts.size() || !number) {
         return position < listed_.hosts.size();
       }

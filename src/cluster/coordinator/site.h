@@ -62,7 +62,7 @@ class Site {
   [[nodiscard]] std::optional<uint32_t> copies() const { return listed_.copies; }
   // In its hosts, their racks and roles, and the copies. Call it after a search.
   [[nodiscard]] bool file_agrees_with_ledger() const;
-  // The cluster file then only says where to start calling.
+  // The cluster file may then add hosts that answer, but changes nothing of those that the run has.
   void take_file_as_hint();
   void reap();
 
@@ -102,6 +102,7 @@ class Site {
 
   std::filesystem::path results_;
   scenario::ClusterFile listed_;
+  bool is_hint_ = false;
   std::optional<LocalAgents> local_;
   AddressBook address_book_;
   HostList list_;

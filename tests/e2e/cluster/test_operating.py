@@ -57,6 +57,18 @@ def test_the_file_of_a_command_that_only_reads_changes_no_later_resume(simclock,
     assert "keeps its own hosts, racks and copies" in resumed.said
 
 
+def test_the_new_hosts_in_the_file_of_collect_join_the_next_resume(simclock, make_rig):
+    rig = make_rig(5)
+    with checkpointed(rig, cluster=rig.cluster_file([0, 1, 2], copies=3)) as run:
+        run.process.terminate()
+        run.wait(status=1)
+    rig.kill_agent(1)
+    rig.kill_agent(2)
+    named = {"cluster": rig.cluster_file([0, 3, 4], copies=3), "run": run.summary["run"]}
+    collected = rig.collect(simclock.fresh_path("results"), **named).wait()
+    check_result(simclock, by_folder(rig, "resume", collected, "--as-new-run"), copies=3)
+
+
 @pytest.mark.parametrize("cpu", ["modelled", "measured"])
 def test_attach_says_at_once_that_the_hosts_were_rolled_back(simclock, make_rig, cpu):
     rig = make_rig(2)
