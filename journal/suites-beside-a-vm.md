@@ -10,7 +10,7 @@ Each program ran as root in a process guest, and in a VM if it did not pass ther
 
 | Suite | 0.10.0 | After the fixes |
 | --- | --- | --- |
-| LTP's calls, less those for mounts, eBPF, `ptrace` and the like | 805 of 1,185 passed | 549 of the first 799, where 0.10.0 had 529. The rest were not run again. |
+| LTP's calls, less those for mounts, eBPF, `ptrace` and the like | 805 of 1,185 passed | 549 of the first 799, where 0.10.0 had 529. [A later run](#ltp-to-its-end) finished. |
 | liburing | 162 of 276 | 173 |
 | pjdfstest, 238 files | Not run | No check failed that a VM passed. |
 | fsx, 100,000 operations on the disk and in memory | Not run | Both kinds passed. |
@@ -32,7 +32,18 @@ a child's timer slack, room that `ftruncate` gives back, a file that `poll` hold
 
 **Left, and still silent.**
 
-- Root keeps a capability that it drops. A warning at the drop was weighed, but ordinary programs drop them and never notice. A true fix needs a set of capabilities at every check.
 - `oom_score_adj` is ignored, and /proc lacks `pagemap`, some settings and some lines. `SHM_INFO` counts untouched pages, `RNDGETENTCNT` is unknown, and `MADV_MERGEABLE` succeeds as it does with KSM.
 - A ring has no polling thread and defers no completion, and its timeouts end with their process.
 - Polling one ring 65,536 times takes quadratic wall time, so liburing's `poll` did not end in 30 s.
+
+## LTP to its end
+
+LTP 20260930 ran again once [capabilities were real](bug-root-kept-dropped-capabilities.md), with 25 s for each program. The list was made afresh, and 860 of its 1,182 passed in a process guest.
+A VM passed 104 of the rest. For 80 of those the run gave a warning, which was not held against the failure. The other 24 were read, and none concerns a file's or a socket's data:
+
+- Four need a later Linux, and three use what docs/limits.md lists: `chattr`, TUN and `ip link set`.
+- Five get `EPERM` from `syslog`, `reboot` or `settimeofday`, as in a container.
+- Six lack a file or a line of /proc. `SHM_INFO`, `RNDGETENTCNT` and `madvise` are as above.
+- Three differences are new, and left: `io_cancel` gives `EINVAL` for a null request, AIO does not overflow an eventfd, and `epoll_ctl` refuses /proc/mounts.
+
+`nice05`, `inotify09`, `gettimeofday02` and `fork09` outlasted the 25 s in both kinds, and `fork14` in a process guest.

@@ -76,3 +76,24 @@ def test_a_given_file_keeps_its_inode_through_a_change_and_a_power_loss(simclock
     run = simclock.run({"duration": "4s", "guests": {"a": {**guest, "expect": "running"}}, "events": events})
     first, *later = run.stdout("a").split()
     assert later == [first] * 3
+
+
+@BOTH_KINDS
+@pytest.mark.parametrize("workdir, names", [("/", ["data/b", "data/sub/deep/c"]), ("/data/sub", ["deep/c"])])
+def test_the_results_have_every_name_of_a_changed_file(simclock, kind, workdir, names):
+    members = [*map(folder, ["data", "data/sub", "data/sub/deep"]), file("data/a", "old"), file("data/sub/same")]
+    members += [hard_link("data/b", "data/a"), hard_link("data/sub/deep/c", "data/a")]
+    guest = {"kind": kind, "image": busybox_image(simclock, *members), "workdir": workdir}
+    guest["run"] = ["sh", "-c", "echo new > /data/a; rm /data/a"]
+    top = simclock.run({"duration": "2s", "guests": {"a": guest}}).files("a")
+    found = {str(path.relative_to(top)): path.read_text() for path in top.rglob("*") if path.is_file()}
+    assert found == dict.fromkeys(names, "new\n")
+
+
+@BOTH_KINDS
+def test_removing_a_name_of_a_large_file_takes_no_room(simclock, kind):
+    image = busybox_image(simclock, file("one", "x" * (8 << 20)), hard_link("other", "one"))
+    script = "stat -fc %f /; rm /one; stat -fc %f /; wc -c < /other"
+    run = simclock.run({"duration": "2s", "guests": {"a": {"kind": kind, "image": image, "run": ["sh", "-c", script]}}})
+    before, after, size = map(int, run.stdout("a").split())
+    assert before - after < 9 and size == 8 << 20

@@ -6,6 +6,7 @@
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/special_nodes.h"
 #include "guest/kernel/files/tree/stored_directory.h"
+#include "guest/kernel/files/tree/volume.h"
 #include "guest/machine/machine.h"
 #include "guest/sent_file.h"
 #include "scenario/scenario.h"
@@ -67,8 +68,30 @@ bool is_changed(const Node& node) {
   return node.attributes().changed != host_file_time() || (file != nullptr && file->has_saved_bytes());
 }
 
+// A file of the image may have been changed through just one of its names.
+void load_other_names_of_changes(StoredDirectory& top) {
+  std::set<uint64_t> inodes;
+  for (const auto& [inode, node] : top.volume().nodes_with_links()) {
+    if (node && is_changed(*node)) {
+      inodes.insert(inode);
+    }
+  }
+  for (std::deque<StoredDirectory*> folders(inodes.empty() ? 0 : 1, &top); !folders.empty(); folders.pop_front()) {
+    const auto entries = folders.front()->entries();
+    for (const DirectoryEntry& entry : entries ? *entries : std::vector<DirectoryEntry>{}) {
+      const auto node =
+          S_ISDIR(entry.type) || inodes.contains(entry.inode) ? folders.front()->entry(entry.name) : Errno{ENOENT};
+      if (auto* below = node ? dynamic_cast<StoredDirectory*>(node->get()) : nullptr;
+          below != nullptr && below->mount() == top.mount()) {
+        folders.push_back(below);
+      }
+    }
+  }
+}
+
 // What the guest has made or changed below `top`, and the folders that lead there. All of that is loaded.
 std::set<const Node*> find_changes(StoredDirectory& top) {
+  load_other_names_of_changes(top);
   std::set<const Node*> changes;
   for (const StoredDirectory* folder : top.folders_from_below()) {
     for (const auto& [name, node] : folder->loaded_entries()) {

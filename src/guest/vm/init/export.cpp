@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <map>
 #include <set>
 
 #include "base/content_id.h"
@@ -73,6 +74,41 @@ std::deque<std::string> changed_names_in(const FileDescriptor& folder) {
   return names;
 }
 
+// The overlay's index has a copy of each changed file that was given with several names. The copy's name ends in the
+// hexadecimal bytes of hostfs's handle, of which the first half is the inode.
+std::set<ino_t> changed_linked_files() {
+  constexpr size_t kDigits = 2 * sizeof(ino_t);
+  std::set<ino_t> inodes;
+  for (const std::string& name : names_in("disk/work/index")) {
+    if (name.size() > 2 * kDigits) {
+      inodes.insert(be64toh(std::stoull(name.substr(name.size() - 2 * kDigits, kDigits), nullptr, 16)));
+    }
+  }
+  return inodes;
+}
+
+// The upper layer has only the names by which those were changed. This has all, and the way to each, by their folders.
+using NamesByFolder = std::map<fs::path, std::set<std::string>>;
+NamesByFolder find_changed_links(const fs::path& top) {
+  NamesByFolder found;
+  const std::set<ino_t> inodes = changed_linked_files();
+  for (std::deque<fs::path> folders(inodes.empty() ? 0 : 1); !folders.empty(); folders.pop_front()) {
+    std::error_code too_deep;
+    for (fs::directory_iterator entry(top / folders.front(), too_deep); entry != end(entry);
+         entry.increment(too_deep)) {
+      fs::path path = folders.front() / entry->path().filename();
+      if (struct stat status{}; lstat(entry->path().c_str(), &status) == 0 && S_ISDIR(status.st_mode)) {
+        folders.push_back(path);
+      } else if (inodes.contains(status.st_ino)) {
+        for (; !path.empty(); path = path.parent_path()) {
+          found[path.parent_path()].insert(path.filename());
+        }
+      }
+    }
+  }
+  return found;
+}
+
 class TreeExport {
  public:
   // A mount that is not the working folder's, though it may lie in that.
@@ -98,10 +134,12 @@ class TreeExport {
       changes_ = open_folder(changes_, name);
       only_changes &= !was_moved(changes_);
     }
-    if (changes_ || !only_changes) {
-      check_call(fchdir(top_.get()), "enter the working folder");
-      export_below(level_here(0, 0, only_changes));
+    if (only_changes) {
+      links_ = find_changed_links(root + path.string());
     }
+    check_call(fchdir(top_.get()), "enter the working folder");
+    export_below(only_changes ? Level{changed_names(changes_, ""), 0, 0, true, static_cast<bool>(changes_)}
+                              : Level{names_in(".")});
   }
 
   void finish() {
@@ -109,7 +147,7 @@ class TreeExport {
       const Moved& moved = later_.front();
       export_name(0, moved.name, moved.mode);
       check_call(fchdir(moved.folder.get()), "enter " + moved.name);
-      export_below(level_here(1, moved.name.size() + 1, false));
+      export_below({names_in("."), 1, moved.name.size() + 1});
     }
   }
 
@@ -119,6 +157,8 @@ class TreeExport {
     uint32_t depth = 0;
     size_t prefix_size = 0;
     bool only_changes = false;
+    bool is_in_upper_layer = false;
+    fs::path path;  // From the top.
   };
   struct Moved {
     std::string name;
@@ -126,15 +166,19 @@ class TreeExport {
     FileDescriptor folder;
   };
 
-  [[nodiscard]] Level level_here(uint32_t depth, size_t prefix_size, bool only_changes) const {
-    return {only_changes ? changed_names_in(changes_) : names_in("."), depth, prefix_size, only_changes};
+  std::deque<std::string> changed_names(const FileDescriptor& upper, const fs::path& path) {
+    std::deque<std::string> names = upper ? changed_names_in(upper) : std::deque<std::string>{};
+    const std::set<std::string>& linked = links_[path];
+    std::erase_if(names, [&](const std::string& name) { return linked.contains(name); });
+    names.insert(names.end(), linked.begin(), linked.end());
+    return names;
   }
 
   void export_below(Level first) {
     for (levels_ = {std::move(first)}; !levels_.empty();) {
       Level& level = levels_.back();
       if (level.names.empty()) {
-        if (level.only_changes) {
+        if (level.is_in_upper_layer) {
           changes_ = open_folder(changes_, "..");
         }
         levels_.pop_back();
@@ -170,11 +214,16 @@ class TreeExport {
     } else {
       export_name(level.depth, name, status.st_mode);
       FileDescriptor changes = level.only_changes ? open_folder(changes_, name) : FileDescriptor();
-      const bool only_changes = changes && !was_moved(changes);
-      Level below{only_changes ? changed_names_in(changes) : names_in(name), level.depth + 1, path_size + 1,
-                  only_changes};
+      const bool only_changes = level.only_changes && (changes ? !was_moved(changes) : errno == ENOENT);
+      const fs::path path = level.path / name;
+      Level below{only_changes ? changed_names(changes, path) : names_in(name),
+                  level.depth + 1,
+                  path_size + 1,
+                  only_changes,
+                  only_changes && changes,
+                  path};
       check_call(chdir(name.c_str()), "enter a folder");
-      if (only_changes) {
+      if (below.is_in_upper_layer) {
         changes_ = std::move(changes);
       }
       levels_.push_back(std::move(below));
@@ -192,6 +241,7 @@ class TreeExport {
   FileDescriptor top_;
   FileDescriptor changes_;  // In the upper layer, the last level that has only changes.
   std::set<std::pair<dev_t, ino_t>> left_out_;
+  NamesByFolder links_;
   std::deque<Level> levels_;
   std::deque<Moved> later_;
   size_t moved_ = 0;
