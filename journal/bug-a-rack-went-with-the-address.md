@@ -13,3 +13,7 @@
 **Failed tries and cost:** three other ways were weighed on paper. To keep every empty disk out would end the promise that a wiped host comes back by itself. To count its rack as unknown would keep guests off it, or need a third copy.
 To look for the member alone fails if that starts later. The hosts' data is now of format 9, and a vote is 9 bytes longer for each host. Seals are still hashed as format 8, since logs hold sealed ledgers.
 A machine that shows neither a known disk nor a known id is still taken at its address's word. Nothing else tells of it.
+
+The first fix swapped two hosts' racks whenever one showed the other's machine id. A tester replaced a host by a clone of a live one, which put both copies in one rack. Now only a disk's id makes that swap.
+An empty disk that answers late with an absent host's machine id stays out, until that host is back or it is added (`Racks.AReplacementThatIsClonedFromAnotherHostChangesNone`).
+Two cases are left. A deputy's survey takes such a clone for its twin, if that is silent just then. And an agent that moves to another rack with its data and its address keeps the old rack, since a restored clone looks the same.

@@ -193,5 +193,41 @@ TEST(Racks, ADrainedDiskIsRememberedThoughAnotherMachineIsAddedAtItsAddress) {
   });
 }
 
+TEST(Racks, AReplacementThatIsClonedFromAnotherHostChangesNone) {
+  for_each_seed(3, [](uint64_t seed) {
+    Schedule schedule(5, 5);
+    put_in_racks(schedule, "abcab");
+    schedule.settings.copies = 3;
+    detach(schedule);
+    await_saving(schedule, 5);
+    schedule.wipe(0);
+    schedule.hosts[0]->memory.put("/etc/machine-id", "host2");
+    // It meets a takeover, a twin that is down, or neither.
+    seed % 3 == 2 ? void() : schedule.kill_agent(seed % 3 == 0 ? 4 : 2);
+    schedule.start_agent(0);
+    schedule.run_for(5s);
+    schedule.heal();
+    schedule.run_for(8s);
+    EXPECT_EQ(racks_in_ledger(schedule), "abcab");
+  });
+}
+
+TEST(Racks, ASpareThatIsInstalledAnewAndAddedAgainStaysASpare) {
+  for_each_seed(1, [](uint64_t) {
+    Schedule schedule(3, 3);
+    put_in_racks(schedule, "ab");
+    schedule.cluster_file += "spares: [host2:7400]\n";
+    schedule.settings.spares = {2};
+    schedule.run();
+    ASSERT_EQ(schedule.finish(drain(schedule, 2)).reason, "");
+    schedule.wipe(2);
+    schedule.hosts[2]->memory.put("/etc/machine-id", "installed anew");
+    schedule.start_agent(2);
+    schedule.run_for(1s);
+    ASSERT_EQ(add_in_rack(schedule, 2, "").reason, "");
+    EXPECT_TRUE(schedule.ledger().charter.hosts[seat_of(schedule, 2).value_or(0)].is_spare);
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

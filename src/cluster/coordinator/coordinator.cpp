@@ -501,6 +501,11 @@ void Coordinator::publish(const Ledger& ledger) {
 
 void Coordinator::on_joined(HostId host, const Contact& contact) {
   asked_to_join_.insert(host);
+  if (desk_.may_be_another(host, contact.facts)) {
+    desk_.drop(host, RetryPolicy::kRestAfterLoss);
+    return on_rejected(host,
+                       "it has no data, and the machine id of another lost host; `simclock hosts DIR add` takes it in");
+  }
   desk_.on_joined(host, contact.joined.vote.disk, contact.facts.machine_id);
   if (adopts_ && caught_up_) {
     send(host, {leader_.epoch(), Release{.is_from_adopted_run = true}});

@@ -83,6 +83,20 @@ void HostDesk::note_disk(HostId host, uint64_t disk) {
   }
 }
 
+bool HostDesk::may_be_another(HostId host, const Facts& facts) const {
+  // The survey has settled who the first contacts are.
+  if (links_.size() <= host || facts.vote.accepted || !charter_.hosts[host].is_on_other_machine(facts.machine_id)) {
+    return false;
+  }
+  return absent_host_on_machine(facts).has_value();
+}
+
+// If that host is here, this is only its clone.
+std::optional<HostId> HostDesk::absent_host_on_machine(const Facts& facts) const {
+  const std::optional<HostId> known = host_on_machine(charter_.hosts, facts.machine_id, facts.vote.disk);
+  return known && leader_.roster().is_connected(*known) ? std::nullopt : known;
+}
+
 // One that answers late at another's address gets that one's number, but brings its own rack.
 void HostDesk::note_machine(HostId host, uint64_t machine_id, uint64_t disk) {
   ListedHost& its = charter_.hosts[host];
@@ -90,7 +104,8 @@ void HostDesk::note_machine(HostId host, uint64_t machine_id, uint64_t disk) {
     return;
   }
   if (const auto known = host_on_machine(charter_.hosts, machine_id, disk);
-      known && known != host && its.machine_id != 0 && !leader_.roster().is_connected(*known)) {
+      known && known != host && its.machine_id != 0 && charter_.hosts[*known].disk == disk &&
+      !leader_.roster().is_connected(*known)) {
     ListedHost& other = charter_.hosts[*known];
     std::swap(its.rack, other.rack);
     std::swap(its.machine_id, other.machine_id);
@@ -336,7 +351,7 @@ HostAnswer HostDesk::add(const HostRequest& request) {
     return turn_away(host, address, refuse(*why));
   }
   if (host == charter_.hosts.size() || charter_.hosts[host].is_drained || charter_.hosts[host].address != address ||
-      is_in_other_rack() || numbers_.is_drained_and_wiped(contact.facts)) {
+      is_in_other_rack() || numbers_.is_drained_and_wiped(contact.facts) || may_be_another(host, contact.facts)) {
     enter(host, address, request.rack, contact.facts);
   }
   const std::string refusal = leader_.expect(host);
@@ -383,13 +398,14 @@ void HostDesk::enter(HostId host, const HostAddress& address, const std::string&
   entered_.try_emplace(host, its);
   vacant_.erase(host);
   const auto former = std::ranges::find(charter_.hosts, address, &ListedHost::address);
+  its.is_spare |= its == ListedHost{} && former != charter_.hosts.end() && former->is_spare;
   if (!rack.empty()) {
     const std::string listed = former == charter_.hosts.end() ? rack : former->overruled_rack.value_or(former->rack);
     its.overruled_rack = listed == rack ? std::nullopt : std::optional(listed);
     its.rack = rack;
   } else if (its.machine_id != facts.machine_id) {
     const HostId by_address = former == charter_.hosts.end() ? host : former - charter_.hosts.begin();
-    its.rack = rack_of(host_on_machine(charter_.hosts, facts.machine_id, facts.vote.disk).value_or(by_address));
+    its.rack = rack_of(absent_host_on_machine(facts).value_or(by_address));
   }
   its.machine_id = facts.machine_id;
   give_address(host, address);

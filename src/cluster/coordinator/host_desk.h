@@ -33,6 +33,9 @@ class HostDesk {
     return host < charter_.hosts.size() && (charter_.hosts[host].is_released() || vacant_.contains(host));
   }
 
+  // It has no data, and the machine id of a host that is away. It may be that one or its clone, so its rack is in
+  // doubt.
+  [[nodiscard]] bool may_be_another(HostId host, const Facts& facts) const;
   void on_joined(HostId host, uint64_t disk, uint64_t machine_id);
   void on_broken(HostId host);
   void on_committed(const Ledger& ledger);
@@ -57,6 +60,7 @@ class HostDesk {
   HostAnswer turn_away(HostId host, const HostAddress& address, HostAnswer refusal);
   [[nodiscard]] bool counts(HostId host) const;
   void note_disk(HostId host, uint64_t disk);
+  [[nodiscard]] std::optional<HostId> absent_host_on_machine(const Facts& facts) const;
   void note_machine(HostId host, uint64_t machine_id, uint64_t disk);
   void publish_list();
   [[nodiscard]] bool is_committed() const { return committed_revision_ == charter_.revision; }

@@ -99,7 +99,7 @@ void HostLink::redial(Duration rest, const std::stop_token& stop) {
       continue;
     }
     if (numbers_.is_drained_and_wiped(contact->facts)) {
-      contact->reject("a drained host now has its address");
+      contact->reject("it has no data, and the machine id of a drained host; `simclock hosts DIR add` takes it in");
     } else if (const auto problem = numbers_.claim(host_, contact->facts)) {
       contact->reject(*problem);
     }
