@@ -14,6 +14,17 @@ and from 14.9 to 12.0 ms with the second. From equal starts we take the same tim
 
 **Fix:** each is now as on Linux. From reading its code, CUBIC also no longer counts the segments that slow start has used, which has no test.
 
+| 900 transfers | Within 0.1% of Linux's time | Within 10% |
+| --- | --- | --- |
+| On the paths that we read | 742 before, 859 after | 869 before, 893 after |
+| On 300 further paths | 751 before, 860 after | 879 before, 891 after |
+
+The paths have latencies of 10 to 250 µs, queues of 10 to 100 KB, and 1 or 5 Gbit/s. On the further ones, our time is 1.000 of Linux's in the mean. The worst are 1.34, and 0.04, which we did not trace.
+
+Drawn incast 18 had been 16% ± 7% off on 16 seeds. On 128 new ones, a number that we chose beforehand, it takes 2.93 ± 0.04 ms against 2.87 ± 0.04. So that was chance.
+We also ran the process guests' side of every table again but the outages', on its 16 seeds. Beside that draw, one figure was then over 10% from the recorded VMs': the last finisher of the 1 MB incast, at 158.6 ± 3.7 ms for 134.2 ± 4.8.
+On 64 new seeds it is 146.0 ± 2.8 ms, and was 149.9 ± 2.4 before the fix. [48 seeds of Linux](tcp-against-linux.md#the-last-11) gave 142.3 ± 2.7.
+
 **Test:** `test_a_transfer_takes_linuxs_time_when`.
 
 **Failed tries and cost:** most runs with bulk transfers have new digests. Rounding the handshake's round trip as Linux does showed no gain, and was taken out.

@@ -107,6 +107,21 @@ void add_partitions(const Scenario& scenario, const events::Decisions& decisions
   }
 }
 
+// Those that are not as they were at the start, and that a link's line does not always give.
+std::string describe_further_settings(const scenario::LinkSpec& spec, const scenario::LinkSpec& first) {
+  const auto size_of = [](const scenario::QueueSize& size) {
+    return fmt::format("{} {}", size.amount, size.in_packets ? "packets" : "bytes");
+  };
+  std::vector<std::string> parts;
+  if (spec.jitter != first.jitter) {
+    parts.push_back("jitter " + scenario::format_duration(spec.jitter));
+  }
+  if (spec.queue != first.queue) {
+    parts.push_back("queue " + size_of(spec.queue));
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
 void add_link_changes(const scenario::Network& network, const events::Decisions& decisions,
                       std::vector<PastEvent>& past) {
   for (const auto& change : network::link_changes(network, decisions)) {
@@ -120,10 +135,17 @@ void add_link_changes(const scenario::Network& network, const events::Decisions&
     };
     const std::string state =
         describe_direction(0) + (network.directions.contains(change.spec) ? "; back, " + describe_direction(1) : "");
+    const auto further = [&](uint32_t port) {
+      return describe_further_settings(network.spec_towards(change.spec, port), network.spec_towards(link.spec, port));
+    };
+    const auto or_usual = [](const std::string& settings) { return settings.empty() ? "as at first" : settings; };
+    const std::string rest =
+        further(0) == further(1) ? further(0) : or_usual(further(0)) + "; back, " + or_usual(further(1));
     past.push_back({change.at,
                     "link",
                     {},
-                    fmt::format("Link {} to {} is {}", network.routers[link.a], network.routers[link.b], state)});
+                    fmt::format("Link {} to {} is {}{}", network.routers[link.a], network.routers[link.b], state,
+                                rest.empty() ? "" : " (" + rest + ")")});
   }
 }
 

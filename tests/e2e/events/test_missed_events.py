@@ -5,6 +5,7 @@ import csv
 import pytest
 
 from support.eventful import KINDS, happened, python, shell
+from support.open_bugs import on_the_way, open_bug
 
 IDLE = {"run": "sleep 99", "expect": "running"}
 NOBODY = {"last_printed": "never", "among": "a"}
@@ -71,6 +72,28 @@ def test_a_check_does_not_pass_on_the_silence_of_an_audit_that_never_began(simcl
         "checks": {"whole": {"metric": "lost", "at_most": 0}},
     }
     assert "echo on a" in simclock.run(scenario, status=1).summary["checks"]["whole"]["detail"]
+
+
+def lines_of_a_links_fault(simclock, settings):
+    event = {"at": "1s", "link": ["west", "east"], "set": settings, "for": "1s"}
+    network = {"routers": ["west", "east"], "links": [{"between": ["west", "east"]}]}
+    run = simclock.run(
+        {"duration": "3s", "network": network, "guests": {"a": IDLE | {"at": "west"}}, "events": [event]}
+    )
+    run.verify()
+    return [each["text"] for each in run.summary["events"]]
+
+
+def test_a_links_line_gives_the_further_settings_that_have_changed(simclock):
+    fault, end = lines_of_a_links_fault(simclock, {"jitter": "50ms", "queue": "2 packets"})
+    assert fault == end + " (jitter 50 ms, queue 2 packets)"
+
+
+@open_bug("the records do not keep a link's `ecn`")
+def test_a_links_line_gives_a_changed_ecn(simclock):
+    with on_the_way():
+        fault, end = lines_of_a_links_fault(simclock, {"ecn": "9KB"})
+    assert fault != end
 
 
 def test_each_event_past_the_end_or_behind_an_unmet_when_counts_once(simclock):

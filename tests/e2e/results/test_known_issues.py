@@ -33,6 +33,7 @@ TESTS_OF = {
         "these_uses_of_a_hole_in_memory_take_room",
     ],
     "Background traffic": ["small_packets_catch_up_with_the_traffic_on_a_long_path"],
+    "ECN": ["a_links_line_gives_a_changed_ecn"],
     "TTLs": ["the_usual_ttl_runs_out", "a_router_says_that_a_ttl_ran_out"],
     "TCP": [
         "a_single_path_from_a_sender_with_the_usual_timer_slack",

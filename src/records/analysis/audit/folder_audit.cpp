@@ -139,6 +139,16 @@ void compare_totals(const Totals& claimed, const Totals& recorded, Findings& fin
   compare("lateness_ns.max", claimed.most_lateness.count(), recorded.most_lateness.count());
 }
 
+// Up to 0.11.0, a link's line did not end with its further settings in brackets.
+nlohmann::json without_further_settings(nlohmann::json events) {
+  for (nlohmann::json& event : events) {
+    if (const std::string text = event["text"]; event["action"] == "link" && text.ends_with(')')) {
+      event["text"] = text.substr(0, text.rfind(" ("));
+    }
+  }
+  return events;
+}
+
 // Earlier releases told of events by other rules.
 void compare_events(const SavedRun& run, Findings& findings) {
   nlohmann::json claimed = nlohmann::json::parse(read_file(run.folder / "summary.json"));
@@ -147,7 +157,8 @@ void compare_events(const SavedRun& run, Findings& findings) {
   }
   const nlohmann::json recorded = event_account(run);
   for (const auto& [key, value] : recorded.items()) {
-    if (key != "warnings" && claimed[key] != value) {
+    if (key != "warnings" && claimed[key] != value &&
+        (key != "events" || claimed[key] != without_further_settings(value))) {
       findings.fail(Check::kSummary, key + " is not what the records give");
     }
   }
