@@ -42,7 +42,7 @@ LTP 20260930 ran again once [capabilities were real](bug-root-kept-dropped-capab
 A VM passed 104 of the rest. For 80 of those the run gave a warning, which was not held against the failure. The other 24 were read, and none concerns a file's or a socket's data:
 
 - Four need a later Linux, and three use what docs/limits.md lists: `chattr`, TUN and `ip link set`.
-- Five get `EPERM` from `syslog`, `reboot` or `settimeofday`, as in a container.
+- Four get `EPERM` from `syslog`, `reboot` or `settimeofday`, as in a container.
 - Six lack a file or a line of /proc. `SHM_INFO`, `RNDGETENTCNT` and `madvise` are as above.
 - Three differences are new, and left: `io_cancel` gives `EINVAL` for a null request, AIO does not overflow an eventfd, and `epoll_ctl` refuses /proc/mounts.
 

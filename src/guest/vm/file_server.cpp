@@ -1,6 +1,7 @@
 #include "guest/vm/file_server.h"
 
 #include <dirent.h>
+#include <elf.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -46,9 +47,18 @@ Bytes entries_from(uint64_t first, std::vector<kernel::NameAndType> names) {
   return entries;
 }
 
+bool is_program(const Place& place) {
+  std::array<uint8_t, SELFMAG> start{};
+  if (place.facts.size >= start.size()) {
+    place.source->read(0, start);
+  }
+  return as_text(start) == ELFMAG;
+}
+
+// As in a process guest, programs and libraries never wait for the disk.
 bool is_data(const Place& place) {
   return place.source && !place.source->is_installed() &&
-         place.source->text() != (HostPath::bundle() / scenario::kBundledLoaderCache).text();
+         place.source->text() != (HostPath::bundle() / scenario::kBundledLoaderCache).text() && !is_program(place);
 }
 
 uint32_t marks_of_data(const BootPlan& plan) {

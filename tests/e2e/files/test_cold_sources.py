@@ -393,3 +393,19 @@ def test_a_stop_comes_after_a_write_that_others_wait_for(simclock, flags, source
         os.kill(child, signal.SIGKILL)
     """
     assert figures_of(simclock, script, kind) == [1 << 20, "last"]
+
+
+@both_kinds
+def test_no_later_request_of_a_ring_overtakes_one_with_a_cold_vector(simclock, kind):
+    script = f"""{LIBC}{AIO}
+        words, file = (ctypes.c_uint * 30)(), os.open("file", os.O_RDWR | os.O_CREAT)
+        ring, empty_vector = libc.syscall(425, 2, words), ctypes.addressof(text_at(2 * MB)._obj) + 16
+        entries = struct.pack("B3xi8xQI36xB3xi", 2, file, empty_vector, 1, 19, file)  # WRITEV and CLOSE.
+        mmap.mmap(ring, 128, offset=0x10000000)[: len(entries)] = entries
+        queues = mmap.mmap(ring, 1024)
+        queues[words[16] + 4], queues[words[11]] = 1, 2
+        at(2)
+        assert libc.syscall(426, ring, 2, 2, 1, None, None) == 2
+        report(*struct.unpack_from("8xi12xi", queues, words[25]), round(now()))
+    """
+    assert figures_of(simclock, script, kind) == [0, 0, 3]

@@ -252,3 +252,15 @@ def test_a_mounted_files_numbers_agree_with_its_folder(simclock, kind, fact):
     (simclock.folder / "data/table").write_text("rows")
     run = python(f"file = os.open('/data/table', os.O_RDONLY); print({fact})")
     assert output_of(simclock, {"kind": kind, "cpu": "free", "run": run, "mounts": {"/data": "data"}}) == "True"
+
+
+@pytest.mark.parametrize("kind", ["process", pytest.param("vm", marks=open_bug("hostfs forgets what it has read"))])
+def test_a_mounted_page_that_has_left_the_cache_waits_for_the_disk(simclock, kind):
+    (simclock.folder / "table").write_text("rows" * 1024)
+    script = """
+file, began = os.open("/table", os.O_RDONLY), time.time()
+os.pread(file, 1, 0), os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED), os.pread(file, 1, 0)
+print(round(time.time() - began))
+"""
+    keys = {"mounts": {"/table": "table"}, "disk": {"latency": "1s"}}
+    assert output_of(simclock, {"kind": kind, "cpu": "free", "run": python(script), **keys}) == "1"

@@ -20,6 +20,7 @@ TESTS_OF = {
     "Prices": [
         "the_first_use_of_a_programs_own_pages_takes_time",
         "a_clock_read_costs_about_its_price",
+        "a_mounted_page_that_has_left_the_cache_waits_for_the_disk",
     ],
     "Files": [
         "an_overwrite_shows_in_these_lent_pages_too",

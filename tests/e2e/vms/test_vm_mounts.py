@@ -193,3 +193,28 @@ def test_a_mounted_file_is_read_at_the_disks_speed_after_a_kill(simclock, kind):
 def test_a_container_starts_again_with_its_first_hosts_file_unless_that_is_mounted(simclock, kind, mounts, counts):
     script = "echo 10.9.9.9 added >> /etc/hosts; grep -c added /etc/hosts"
     assert restarted(simclock, kind, script, mounts=mounts)[:2] == list(counts)
+
+
+def test_a_program_starts_after_a_kill_although_the_disk_fails(simclock, kind):
+    guest = {"kind": kind, "run": compile_c(simclock, 'int main() { write(1, "up ", 3); sleep(2); }', "-w", "-static")}
+    events = [{"at": "0.5s", "guest": "a", "set": {"disk": {"errors": "100%"}}}, {"at": "1s", "kill": "a", "for": "1s"}]
+    assert simclock.run({"duration": "5s", "guests": {"a": guest}, "events": events}).stdout("a") == "up up "
+
+
+def test_direct_reads_of_a_mounted_file_overlap_and_must_be_aligned(simclock, kind):
+    source = """#include <liburing.h>
+      static _Alignas(4096) char pages[8][4096];
+      int main(void) {
+        struct io_uring ring;
+        const long table = open("/data/table", O_DIRECT), began = time(0);
+        io_uring_queue_init(8, &ring, 0);
+        for (int at = 0; at < 8; ++at) io_uring_prep_read(io_uring_get_sqe(&ring), table, pages[at], 4096, at * 8192);
+        io_uring_submit_and_wait(&ring, 8);
+        printf("%d %d %.3s ", time(0) - began, ring.cq.cqes[7].res, pages[7]);
+        printf("%d", read(table, pages, 1001));
+      }"""
+    program = compile_c(simclock, source, "-w", "-Wl,--no-as-needed", "-luring")
+    (simclock.folder / "data").mkdir()
+    (simclock.folder / "data/table").write_text("old\n" * 20000)
+    guest = {"kind": kind, "run": program, "mounts": {"/data": "data"}, "disk": {"latency": "1.2s", "spread": 0}}
+    assert simclock.run({"duration": "30s", "guests": {"a": guest}}).stdout("a") == "1 4096 old -1"

@@ -74,14 +74,19 @@ uint32_t RingQueues::submissions_waiting() const {
   return std::min(load_at<uint32_t>(offsetof(Header, sq.tail)) - submission_head_, submissions_);
 }
 
+std::optional<io_uring_sqe> RingQueues::peek_submission(uint32_t ahead) const {
+  const auto index = load_at<uint32_t>(indexes_at() + (submission_head_ + ahead) % submissions_ * sizeof(uint32_t));
+  return index < submissions_ ? std::optional(load_at<io_uring_sqe>(entries_at() + index * sizeof(io_uring_sqe)))
+                              : std::nullopt;
+}
+
 std::optional<io_uring_sqe> RingQueues::take_submission() {
-  const auto index = load_at<uint32_t>(indexes_at() + submission_head_ % submissions_ * sizeof(uint32_t));
+  const std::optional<io_uring_sqe> entry = peek_submission(0);
   store_at(offsetof(Header, sq.head), ++submission_head_);
-  if (index >= submissions_) {
+  if (!entry) {
     store_at(offsetof(Header, sq.lost), ++dropped_);
-    return std::nullopt;
   }
-  return load_at<io_uring_sqe>(entries_at() + index * sizeof(io_uring_sqe));
+  return entry;
 }
 
 uint32_t RingQueues::completions_waiting() const {

@@ -29,6 +29,7 @@ class RingQueues {
   [[nodiscard]] bool has_room_to_submit() const { return submissions_waiting() < submissions_; }
   // Nothing if the program has queued an index that is out of range.
   std::optional<io_uring_sqe> take_submission();
+  [[nodiscard]] std::optional<io_uring_sqe> peek_submission(uint32_t ahead) const;
 
   [[nodiscard]] uint32_t completions_waiting() const;
   [[nodiscard]] uint32_t completion_capacity() const { return completions_; }

@@ -2,7 +2,6 @@
 
 #include "guest/kernel/files/calls/disk_wait.h"
 #include "guest/kernel/files/descriptor_table.h"
-#include "guest/kernel/memory/call_inputs.h"
 #include "guest/kernel/uring/operations.h"
 #include "guest/kernel/uring/ring.h"
 #include "guest/kernel/uring/ring_work.h"
@@ -97,24 +96,10 @@ void RingRequest::on_expiry() {
   ring.finish_alone(id, wait.work.failed ? -EIO : call_.progress);
 }
 
-void RingRequest::wait_for_inputs(const Thread& submitter) {
-  if (const Instant due = inputs_read_by(submitter); !kept_.empty() && due > kernel_.now()) {
-    call_.source_due = due;
-  }
-}
-
 SyscallResult RingRequest::attempt(Thread& thread) {
   is_ready_ = false;
   waits_.clear();
   const Thread::Aside aside(thread, call_, *this);
-  if (CallState& call = thread.call; !call.retried && call.source_due != kNever) [[unlikely]] {
-    is_uninterruptible_ = call.source_due > kernel_.now();
-    if (is_uninterruptible_) {
-      call.set_alarm(*this);
-      return thread.block(OnSignal::kIgnore);
-    }
-    call.source_due = kNever;
-  }
   const SyscallResult result = call_operation(thread);
   if (result.blocked()) {
     thread.call.retried = true;

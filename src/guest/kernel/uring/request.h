@@ -26,8 +26,6 @@ class RingRequest final : private Timer, private WaitTaker {
   Result<uint64_t> keep(ByteView bytes);
   Result<uint64_t> keep(uint64_t address, size_t size);
 
-  // Once it has kept what it needs: it does nothing until the disk has read that.
-  void wait_for_inputs(const Thread& submitter);
   SyscallResult attempt(Thread& thread);
   // Has it attempted again soon.
   void make_ready();

@@ -71,8 +71,22 @@ Ring::Chain Ring::prepare(Thread& thread, const io_uring_sqe& entry, const RingR
   auto request = std::make_unique<RingRequest>(*this, thread, ++last_id_, entry);
   request->operation = find_operation(entry.opcode);
   request->refusal = check_and_prepare(thread, *request, before).error();
-  request->wait_for_inputs(thread);
   return request;
+}
+
+void Ring::ask_for_inputs(Thread& thread, uint32_t most) {
+  for (uint32_t ahead = 0; ahead < std::min(most, queues.submissions_waiting()); ++ahead) {
+    const std::optional<io_uring_sqe> entry = queues.peek_submission(ahead);
+    const Operation* operation = entry ? find_operation(entry->opcode) : nullptr;
+    if (operation == nullptr) {
+      return;
+    }
+    if (operation->prepare != nullptr) {
+      RingRequest trial(*this, thread, 0, *entry);
+      trial.operation = operation;
+      std::ignore = operation->prepare(thread, trial);
+    }
+  }
 }
 
 uint32_t Ring::submit(Thread& thread, uint32_t most) {

@@ -25,6 +25,8 @@ class Ring final : public File, public std::enable_shared_from_this<Ring> {
   // It may hold the socket that would hold it, and neither would ever close.
   [[nodiscard]] bool can_be_passed() const override { return false; }
 
+  // Reads what those submissions point at, so that the disk is asked for any of it that is cold. It takes none.
+  void ask_for_inputs(Thread& thread, uint32_t most);
   // Gives how many it took. Those that can complete at once do.
   uint32_t submit(Thread& thread, uint32_t most);
   // Nothing happens if the request has gone.

@@ -3,9 +3,13 @@
 #include <bit>
 
 #include "guest/kernel/files/calls/calls.h"
+#include "guest/kernel/files/calls/source_wait.h"
+#include "guest/kernel/files/disk/disk.h"
+#include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/ipc/event_fd.h"
+#include "guest/kernel/memory/call_inputs.h"
 #include "guest/kernel/poll/wait_setup.h"
 #include "guest/kernel/syscall_groups.h"
 #include "guest/kernel/uring/operations.h"
@@ -114,7 +118,14 @@ SyscallResult sys_io_uring_enter(Thread& thread, int fd, uint32_t to_submit, uin
   }
   CallState& call = thread.call;
   RingWork& work = RingWork::of(thread.process());
-  if (!call.retried) {
+  if (!call.retried && thread.kernel().files().volume().disk().mapped.count() > 0) [[unlikely]] {
+    ring.ask_for_inputs(thread, to_submit);
+    call.source_due = inputs_read_by(thread);
+  }
+  if (awaits_source(thread) && call.source_due > thread.kernel().now()) {
+    return thread.block(OnSignal::kIgnore);
+  }
+  if (std::exchange(call.source_due, kNever) != kNever || !call.retried) {
     call.stage = ring.timeouts;
     ring.queues.flush_overflow();
     const bool has_poller = (ring.flags & IORING_SETUP_SQPOLL) != 0;
