@@ -104,6 +104,8 @@ These failures, of that run and later ones, were the storm's own:
 | A `resume` "failed" with no reason. | After a loss of data, the operator took 10 s without saving for a lost majority, while the hosts were repeating 14 s of work. | The 10 s count from the last record. The limit of three minutes stays. |
 | A command hung. | A second, shorter pause woke only some of an agent's threads, which no signal can do. | It wakes them all. |
 | An address was listed twice. | Two machines drew the same new name. | New names are unused. |
+| A host vouched for a piece that it lacked. | The run's end was committed, and the unfinished checkpoint was pruned between the sync and the answer. | Pieces are excused once the end is committed. |
+| `resume` was refused a connection. | The agent had started on a slow disk, and was not yet listening 300 ms after the faults ended. | The operator waits up to 10 s until the agents listen. |
 
 ## What it costs
 A seed takes 0.22 CPU seconds, in which no function has over 4% but the copying of each process's variables. We left one table of 16 KB out of those.

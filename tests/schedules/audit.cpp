@@ -93,7 +93,10 @@ void Audit::on_taken(const Order& order) {
 void Audit::on_sent(const Notice& notice) {
   Machine& host = world().machine();
   const auto expect_synced = [&](const StoredFile& file) {
-    EXPECT_TRUE(notice.epoch < newest_epoch_ || is_excused(host, file.name) || holds(host, file) ||
+    // Once the end is committed, a checkpoint that was under way may be pruned between its sync and this answer.
+    const bool is_void =
+        proposal_.ledger.committed.checkpoint.at == kNever && file.name.starts_with(kCheckpointsFolder);
+    EXPECT_TRUE(notice.epoch < newest_epoch_ || is_void || is_excused(host, file.name) || holds(host, file) ||
                 std::ranges::any_of(discarded_, [&](const auto& gone) { return file.name.starts_with(gone.folder()); }))
         << host.name << " vouches for " << file.name << ", which is not on its disk";
   };

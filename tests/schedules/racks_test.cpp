@@ -226,6 +226,7 @@ TEST(Racks, ASpareThatIsInstalledAnewAndAddedAgainStaysASpare) {
     schedule.run_for(1s);
     ASSERT_EQ(add_in_rack(schedule, 2, "").reason, "");
     EXPECT_TRUE(schedule.ledger().charter.hosts[seat_of(schedule, 2).value_or(0)].is_spare);
+    EXPECT_FALSE(schedule.run_until([&] { return schedule.has_workers(2); }, 10s));
   });
 }
 

@@ -64,18 +64,17 @@ void Schedule::start_agent(HostId host) {
   }
   on_start(host);
   agents[host] = &world.start(*hosts[host], [this, host] {
-    bool serves = false;
     try {
       Agent agent(kDataFolder, Key(""), [](const std::string& line) { narrate([&] { return line; }); });
       const FileDescriptor listener = listen_on({hosts[host]->name, kPort});
       Caretakers caretakers(agent);
       departures_[agents[host]] = [&] { return depart(agent, caretakers); };
-      serves = true;
+      listening.insert(agents[host]);
       agent.serve(listener);
     } catch (const std::runtime_error& error) {
       // An agent whose disk fails as it starts says so and exits, and its service starts it again.
       EXPECT_TRUE(dynamic_cast<const InputError*>(&error) != nullptr ||
-                  (!serves && hosts[host]->disk.failure_chance > 0))
+                  (!listening.contains(agents[host]) && hosts[host]->disk.failure_chance > 0))
           << error.what();
       narrate([&] { return error.what(); });
       after(1s, [this, host] { start_agent(host); });

@@ -143,6 +143,7 @@ class Schedule final : private Wiretap {
   std::vector<Machine*> hosts;
   std::vector<Process*> agents;  // The latest of each host.
   std::map<const Process*, bool> is_drained;
+  std::set<const Process*> listening;  // Agents that have come that far.
   std::list<Command> commands;
   Audit audit{hosts};
   // Both are called as the message is sent, on its sender's thread, and must let no time pass.

@@ -511,6 +511,9 @@ void Coordinator::on_joined(HostId host, const Contact& contact) {
     send(host, {leader_.epoch(), Release{.is_from_adopted_run = true}});
   }
   plan_source_.note_host(host, contact.facts);
+  if (desk_.charter().hosts[host].is_spare) {
+    plan_source_.note_spare(host);
+  }
   reporter_.on_joined(host, contact.facts);
   const auto difference = compare_traits(contact.facts.traits, setup_.setup.traits);
   if (difference) {

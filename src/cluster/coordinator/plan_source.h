@@ -43,6 +43,7 @@ class PlanSource {
   void share_hosts(const AddressBook& address_book) { booker_.emplace(address_book); }
 
   void note_roles(Roles roles) { roles_ = std::move(roles); }
+  void note_spare(HostId host) { roles_.spares.insert(host); }
   void note_host(HostId host, const Facts& facts);
   void note_measurements(Measurements measured) { measured_ = std::move(measured); }
   // A small number that hosts on one machine share.

@@ -214,6 +214,11 @@ void Storm::mend() {
     }
   }
   schedule_.run_for(300ms);
+  // One that started on a slow disk may still be in such a sync.
+  const auto is_starting = [this](const Process* agent) {
+    return agent->is_alive && !schedule_.listening.contains(agent);
+  };
+  EXPECT_TRUE(schedule_.run_until([&] { return std::ranges::none_of(schedule_.agents, is_starting); }, 10s));
   is_mended_ = true;
 }
 
