@@ -23,7 +23,7 @@ The paths have latencies of 10 to 250 µs, queues of 10 to 100 KB, and 1 or 5 Gb
 
 Drawn incast 18 had been 16% ± 7% off on 16 seeds. On 128 new ones, a number that we chose beforehand, it takes 2.93 ± 0.04 ms against 2.87 ± 0.04. So that was chance.
 We also ran the process guests' side of every table again but the outages', on its 16 seeds. Beside that draw, one figure was then over 10% from the recorded VMs': the last finisher of the 1 MB incast, at 158.6 ± 3.7 ms for 134.2 ± 4.8.
-On 64 new seeds it is 146.0 ± 2.8 ms, and was 149.9 ± 2.4 before the fix. [48 seeds of Linux](tcp-against-linux.md#the-last-11) gave 142.3 ± 2.7.
+On 64 new seeds it is 146.0 ± 2.8 ms, and was 149.9 ± 2.4 before the fix. VMs gave 145.8 ± 5.8 on the first 16 of those.
 
 **Test:** `test_a_transfer_takes_linuxs_time_when`.
 

@@ -8,7 +8,8 @@
 another path to the program. The first test took a mean of 21 transfers, which one timeout raises by 70%. It fails on 15 of 32 seeds, in both directions. Three paths to its programs changed nothing, so we still do not
 know what dealt it anew in CI.
 
-**Fix:** the incasts take 16 seeds each, and must be within 10% with no further allowance. The other test takes 151 transfers, holds the mean of those with no timeout to 6%, and compares the numbers of timeouts.
+**Fix:** the incasts take 16 seeds each, and must be within 10% with no further allowance. The other test takes 301 transfers, holds the mean of those with no timeout to 6%, and the numbers of timeouts to within nine.
+That is still looser on timeouts than 10% of the whole mean, which would take about 5,000 transfers to tell from chance.
 
 **Test:** those two.
 

@@ -73,11 +73,12 @@ def test_a_shallow_queue_before_a_reader_that_wakes_late(simclock, vm_kernel):
     """Half a microsecond decides which segment is lost, and Linux's own transfers lie 50% apart. So each has other jitter."""
     reader = [compile_c(simclock, LATE_READER)]
     link = {"bandwidth": "5Gbps", "queue": "20KB", "jitter": "2us"}
-    times = our_times_and_linuxs(simclock, 200, link, 3, transfers=151, reader=reader)
+    times = our_times_and_linuxs(simclock, 200, link, 3, transfers=301, reader=reader)
     # A timeout is left to chance in either kind, and lasts as long as fifteen transfers. So those are counted apart.
     ours, linuxs = ([time for time in kind if time < 0.2] for kind in times)
     assert statistics.mean(ours) == pytest.approx(statistics.mean(linuxs), rel=0.06)
-    assert abs(len(ours) - len(linuxs)) <= 3 * (2 * 151 - len(ours) - len(linuxs)) ** 0.5
+    # Each has about six, and chance parts two such counts by more than nine less than once in a hundred times.
+    assert abs(len(ours) - len(linuxs)) <= 9
 
 
 def test_single_paths_with_no_jitter_before_a_reader_that_wakes_late(simclock, vm_kernel):
