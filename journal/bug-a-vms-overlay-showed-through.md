@@ -19,4 +19,5 @@ The copy's file was closed only as the call returned, and so used up the write a
 **Failed tries and cost:** copying mounts to ext4 at the first boot would have mended all four, but not for images, and a large data set would be copied for every VM. A given page that leaves the cache in the first boot still comes back at a fixed price.
 
 **Tries at breaking,** by a tester of the fix (model-run). The scenario's program had become cold too, so a failing disk failed the run at a restart. ELF files now never wait. Asynchronous direct reads went one by one, and now overlap.
+A read by a descriptor from before the copy also used up the write at the first close.
 Reading ahead still holds up its reader, so a cold mount gave half the rate of the VM's own disk at a latency of 2 ms.

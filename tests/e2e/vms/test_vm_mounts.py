@@ -166,7 +166,9 @@ def after_a_kill(simclock, kind, before, after, events=(), **keys):
     return simclock.run({"duration": "30s", "guests": {"a": guest}, "events": events}).stdout("a").split()
 
 
-@pytest.mark.parametrize("replace", ["echo new > next; mv next table", "echo new > table"])
+@pytest.mark.parametrize(
+    "replace", ["echo new > next; mv next table", "echo new > table", "exec 3< table; { cat <&3; echo new; } > table"]
+)
 def test_a_mounted_file_that_is_replaced_is_saved_by_the_next_commit(simclock, kind, replace):
     # ext4 leaves zeros if the commit comes while the page is being written.
     assert after_a_kill(simclock, kind, f"{replace}; sleep 0.1; sync .", "head -2 table") == ["new"]
