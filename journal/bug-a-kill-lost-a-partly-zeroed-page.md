@@ -11,4 +11,4 @@ Those two rules were missing from [the first try](bug-replaced-file-came-back-em
 
 **Test:** `test_a_commit_saves_a_page_that_was_zeroed_in_part`.
 
-**Failed tries and cost:** two fault tests had asserted the old answer. The model in `failing_syncs.py` now has the rule, and still holds to the byte. One case of `writeback` now starts from a whole page.
+**Failed tries and cost:** three fault tests had asserted the old answer. One now expects what its program finds in a VM. The model in `failing_syncs.py` now has the rule, and still holds to the byte. One case of `writeback` now starts from a whole page.

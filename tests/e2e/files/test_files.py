@@ -46,7 +46,7 @@ def test_a_power_loss_takes_exactly_what_was_not_synced(simclock):
         **dict.fromkeys(untouched, "old"),
         "appended": "old+synced",
         "big": "x" * 100_000,
-        "cut": "o",
+        "cut": "o+lost",  # As on ext4, the commit writes the page that the truncation zeroed in part.
         "mapped": "Sld",
         "never_synced": "",
         "o_sync": "new",
