@@ -5,7 +5,7 @@ A shell that `stdin_open` or `tty` keeps alive in Docker ended at once. Each had
 
 **Found by:** [a judge of warnings](warnings-that-excuse.md), a model.
 
-**Cause:** a guest's `container` had no way to say these things.
+**Cause:** a guest's `container` had no way to say these things. It needs keys for them, since a run's `records/scenario.yaml` must repeat the run.
 
 **Fix:** it has `ulimits`, `pids_limit`, `cap_drop` and `stdin_open`, which both kinds of guest apply as they start a process. A VM has no control groups, so `pids_limit` is refused there.
 Guests whose networks have none in common do not resolve each other's names, and their packets have the fate `partition`.
