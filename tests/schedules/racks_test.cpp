@@ -130,6 +130,21 @@ TEST(Racks, TwoHostsThatAnswerLateAtEachOthersAddressesKeepTheirOwn) {
   });
 }
 
+TEST(Racks, ThoseThatFollowedSwappedAddressesOutlastAResumeWithTheSameFile) {
+  for_each_seed(2, [](uint64_t seed) {
+    Schedule schedule(5, 5);
+    put_in_racks(schedule, "ababa");
+    schedule.settings.copies = 3;
+    detach(schedule);
+    await_saving(schedule, 5);
+    swap_addresses(schedule, 1, 2, seed % 2 == 0 ? Hosts{} : Hosts{1, 2});
+    ASSERT_EQ(racks_in_ledger(schedule), "ababa");
+    schedule.resume(&schedule.commands.front().machine);
+    ASSERT_TRUE(schedule.run_until_next<Prepare>() && schedule.run_until_next<Prune>());
+    EXPECT_EQ(racks_in_ledger(schedule), "ababa");
+  });
+}
+
 TEST(Racks, ADrainIsOfTheMemberThatNowHasADrainedHostsAddress) {
   for_each_seed(2, [](uint64_t) {
     Schedule schedule(5, 5);

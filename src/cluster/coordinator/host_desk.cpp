@@ -107,9 +107,11 @@ void HostDesk::note_machine(HostId host, uint64_t machine_id, uint64_t disk) {
       known && known != host && its.machine_id != 0 && charter_.hosts[*known].disk == disk &&
       !leader_.roster().is_connected(*known)) {
     ListedHost& other = charter_.hosts[*known];
+    const std::string its_listed = its.listed_rack(), others_listed = other.listed_rack();
     std::swap(its.rack, other.rack);
     std::swap(its.machine_id, other.machine_id);
-    its.overruled_rack = other.overruled_rack = std::nullopt;
+    its.set_listed_rack(its_listed);
+    other.set_listed_rack(others_listed);
     reporter_.on_rack(host, its.rack);
     reporter_.on_rack(*known, other.rack);
   } else if (std::exchange(its.machine_id, machine_id) == machine_id) {
@@ -400,8 +402,8 @@ void HostDesk::enter(HostId host, const HostAddress& address, const std::string&
   const auto former = std::ranges::find(charter_.hosts, address, &ListedHost::address);
   its.is_spare |= its == ListedHost{} && former != charter_.hosts.end() && former->is_spare;
   if (!rack.empty()) {
-    const std::string listed = former == charter_.hosts.end() ? rack : former->overruled_rack.value_or(former->rack);
-    its.overruled_rack = listed == rack ? std::nullopt : std::optional(listed);
+    const std::string listed = former == charter_.hosts.end() ? rack : former->listed_rack();
+    its.set_listed_rack(listed);
     its.rack = rack;
   } else if (its.machine_id != facts.machine_id) {
     const HostId by_address = former == charter_.hosts.end() ? host : former - charter_.hosts.begin();

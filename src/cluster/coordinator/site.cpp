@@ -295,6 +295,10 @@ std::vector<Contact> Site::arrange(std::vector<Contact> contacts, const std::vec
     host = known[position] ? ledger_.charter.hosts[number] : ListedHost{};
     if (position < in_file.size() && !(is_hint_ && known[position])) {
       heed_file(host, in_file[position], contacts[position].facts.machine_id);
+    } else if (const auto former =
+                   std::ranges::find(ledger_.charter.hosts, address_book_.addresses[position], &ListedHost::address);
+               known[position] && former != ledger_.charter.hosts.end() && host.address != former->address) {
+      host.set_listed_rack(former->listed_rack());
     }
     host.address = address_book_.addresses[position];
     by_number[number] = std::move(contacts[position]);

@@ -22,7 +22,12 @@ struct ListedHost {
   std::optional<uint64_t> disk;  // By which it is known. None until it has joined, unless the run began on it.
   // Tells the rack of an empty disk. Agents on one machine or on clones share it, and 0 is for one that is not known.
   uint64_t machine_id = 0;
-  std::optional<std::string> overruled_rack;  // That of this address, until `hosts add` named another.
+  std::optional<std::string> overruled_rack;  // That of this address in the cluster file, if the host is in another.
+
+  [[nodiscard]] std::string listed_rack() const { return overruled_rack.value_or(rack); }
+  void set_listed_rack(const std::string& listed) {
+    overruled_rack = listed == rack ? std::nullopt : std::optional(listed);
+  }
 
   [[nodiscard]] bool is_released() const { return is_drained || has_left; }
   [[nodiscard]] bool is_on_other_machine(uint64_t id) const { return machine_id != 0 && machine_id != id; }
