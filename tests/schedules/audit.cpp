@@ -150,7 +150,11 @@ void Audit::on_proposed(const Ledger& ledger) {
   const bool is_deposed =
       std::ranges::count(later.ancestors, ledger.version.epoch, &Version::epoch) > 0 && !have_parted(ledger, later);
   if (ledger.version.epoch < later.version.epoch && (!may_fork || is_deposed)) {
+    deposed_ = ledger;
     return;
+  }
+  if (const auto deposed = std::exchange(deposed_, {}); deposed && deposed->version.epoch == ledger.version.epoch) {
+    proposal_.ledger = *deposed;
   }
   const bool goes_on = proposal_.ledger.version.epoch == ledger.version.epoch;
   const Ledger before = std::exchange(proposal_, {ledger, manifests_[ledger.checkpoint]}).ledger;

@@ -61,6 +61,7 @@ class Audit {
   std::set<const Process*> coordinators_;
   cluster::Epoch newest_epoch_;
   cluster::History proposal_;
+  std::optional<cluster::Ledger> deposed_;  // The last proposal, if it was excused.
   cluster::Ledger committed_;  // The newest that a later one proves to be.
   Instant saved_until_;
   std::map<const Machine*, Instant> shown_until_;
