@@ -35,3 +35,6 @@ Both kinds have an expected failure.
 ## The check
 test_witnesses.py runs four kinds of `expect` by six endings, silent and not, against a count and a number, with and without `from`. The table of answers was written from the promise before it was run.
 0.11.0 gets one of its 24 rows wrong.
+
+A restarted client first had to outlive its longest failed life. A tester of that rule found that a client which lost its server after half of the run, and recovered, then failed its check.
+Each event may now explain one failure, and beyond those the shortest life counts. A client that dies by itself no more often than events happen still passes, with a warning.

@@ -403,8 +403,8 @@ void HostDesk::enter(HostId host, const HostAddress& address, const std::string&
   its.is_spare |= its == ListedHost{} && former != charter_.hosts.end() && former->is_spare;
   if (!rack.empty()) {
     const std::string listed = former == charter_.hosts.end() ? rack : former->listed_rack();
-    its.set_listed_rack(listed);
     its.rack = rack;
+    its.set_listed_rack(listed);
   } else if (its.machine_id != facts.machine_id) {
     const HostId by_address = former == charter_.hosts.end() ? host : former - charter_.hosts.begin();
     its.rack = rack_of(absent_host_on_machine(facts).value_or(by_address));

@@ -52,7 +52,7 @@ bool is_program(const Place& place) {
   if (place.facts.size >= start.size()) {
     place.source->read(0, start);
   }
-  return as_text(start) == ELFMAG;
+  return as_text(start) == ELFMAG || as_text(start).starts_with("#!");
 }
 
 // As in a process guest, programs and libraries never wait for the disk.

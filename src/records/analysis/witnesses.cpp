@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <numeric>
+#include <utility>
 
 #include "records/analysis/history.h"
 #include "records/analysis/saved_run.h"
@@ -72,7 +73,7 @@ class Witnesses::Reader final : public RecordVisitor {
       Life& life = witnesses_.lives_.try_emplace({guest, step->process}, Life{step->stage}).first->second;
       if (step->stage == Stage::kFailed) {
         ++life.failures_in_a_row;
-        life.longest_until_failure = std::max(life.longest_until_failure, at - life.begun_at.value_or(at));
+        life.shortest_until_failure = std::min(life.shortest_until_failure, at - life.begun_at.value_or(at));
       } else if (step->stage == Stage::kFinished) {
         life.failures_in_a_row = 0;
       } else if (step->stage == Stage::kBegun && life.begun_at) {
@@ -197,11 +198,13 @@ class Witnesses::Hearing {
     return witness;
   }
 
-  // Only a `restart` makes up for a failure, and only once the process has outlived those that failed.
+  // Only a `restart` makes up for a failure. With more failures than events to explain them, the process must also have
+  // outlived one that failed.
   [[nodiscard]] bool stays_failed(const Life& life, const scenario::Process& spec) const {
     const bool always_tries_again = spec.restart.policy != scenario::Restart::Policy::kNever && spec.restart.most == 0;
-    const bool is_unproven = life.stage == Stage::kBegun && life.failures_in_a_row > 0 &&
-                             all_.run_.manifest.limit() - *life.begun_at < life.longest_until_failure;
+    const bool is_unproven = life.stage == Stage::kBegun &&
+                             std::cmp_greater(life.failures_in_a_row, all_.scenario_.occurrences.size()) &&
+                             all_.run_.manifest.limit() - *life.begun_at < life.shortest_until_failure;
     return spec.expect.kind == Expected::kWarn && ((life.failed_before_a_kill && !always_tries_again) || is_unproven);
   }
 

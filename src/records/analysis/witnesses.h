@@ -51,7 +51,7 @@ class Witnesses {
     std::optional<Instant> begun_at{};
     bool failed_before_a_kill = false;
     uint32_t failures_in_a_row = 0;
-    Duration longest_until_failure{};
+    Duration shortest_until_failure = kForever;
   };
 
   [[nodiscard]] bool has_reported(const Heard& heard, GuestId guest, uint32_t process) const;

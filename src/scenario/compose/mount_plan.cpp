@@ -136,7 +136,8 @@ std::vector<DocumentNode> first_contents(const Use& use, const Use* filler) {
     return other != mount.target && lies_in(mount.target, other, service);
   };
   // Left in place, its files would stay linked to their other names in the image. A mount would hide /etc/hosts.
-  if ((use.offers_files() && mount.target != "/etc") || std::ranges::any_of(targets_of(service), covers)) {
+  if ((use.offers_files() && place_of(mount.target, service) != "/etc") ||
+      std::ranges::any_of(targets_of(service), covers)) {
     return {text_node(mount.written, "from_image", mount.target)};
   }
   return {};

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.images import file, hard_link
+from support.images import file, hard_link, link
 from support.projects import add_image, both_kinds, project, service, words_of
 
 
@@ -15,7 +15,8 @@ def test_a_write_to_a_volume_misses_the_images_other_names_for_the_file(simclock
     assert words_of(simclock, project({"s": one}, kind, volumes={"v": None})) == {"s": ["new", "old"]}
 
 
-def test_a_volume_on_etc_leaves_the_services_own_name(simclock):
-    add_image(simclock, "box", file("etc/conf", "given\n"))
-    one = service("cat /etc/conf /etc/hostname", "v:/etc")
+@pytest.mark.parametrize("target", ["/etc", "/settings"])
+def test_a_volume_on_etc_leaves_the_services_own_name(simclock, target):
+    add_image(simclock, "box", file("etc/conf", "given\n"), link("settings", "etc"))
+    one = service("cat /etc/conf /etc/hostname", "v:" + target)
     assert words_of(simclock, project({"s": one}, volumes={"v": None})) == {"s": ["given", "s"]}

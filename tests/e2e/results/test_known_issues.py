@@ -45,7 +45,10 @@ TESTS_OF = {
         "a_read_only_second_place_shows_writes_beside_a_further_mount",
         "a_service_with_tty_writes_to_a_terminal",
     ],
-    "Unheard clients": ["a_client_that_never_got_to_report_fails_the_check"],
+    "Unheard clients": [
+        "a_client_that_never_got_to_report_fails_the_check",
+        "the_end_of_a_pause_does_not_free_a_stopped_client",
+    ],
     "Silent processes": ["a_silent_process_that_hides_nothing_fails_no_check"],
     "Peak use": ["the_use_of_a_link_in_a_run_that_ends_amid_an_interval"],
     "A VM": ["a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck"],

@@ -243,6 +243,26 @@ def test_a_client_that_dies_in_every_life_has_not_lasted(simclock):
     assert failed_checks(simclock, scenario("test -e tried && sleep 99; touch tried; sleep 1; exit 3")) == []
 
 
+def test_a_client_that_starts_again_after_each_fault_has_lasted(simclock):
+    guests = {"db": shell("sleep 99", expect="running")}
+    guests["c"] = shell(
+        "while ping -c1 -W0.5 db >/dev/null; do sleep 0.1; done; exit 3", expect="warn", restart="on-failure"
+    )
+    for length in "300ms", "2s":
+        events = [{"at": at, "kill": "db", "for": length} for at in ["12s", "24s"]]
+        scenario = {"duration": "32s", "guests": guests, "events": events} | judged_by(stale=CHECKS["count-of-it"])
+        assert failed_checks(simclock, scenario) == []
+
+
+@open_bug("the records have one note for a pause and for SIGSTOP")
+def test_the_end_of_a_pause_does_not_free_a_stopped_client(simclock):
+    events = [{"at": "1s", "signal": "c", "with": "STOP"}, {"at": "2s", "pause": "c", "for": "1s"}]
+    scenario = {"duration": "5s", "guests": {"c": {"run": "sleep 99", "expect": "warn"}}, "events": events}
+    with on_the_way():
+        failed = failed_checks(simclock, scenario | judged_by(stale=CHECKS["count-of-it"]))
+    assert failed == ["stale"]
+
+
 @pytest.mark.parametrize("hold, release", [("pause", "resume"), ("STOP", "CONT")])
 def test_a_client_that_is_held_at_its_stop_has_not_lasted(simclock, hold, release):
     def scenario(until):
