@@ -164,6 +164,11 @@ The design rests on seven decisions. The first entry under each explains it, and
 - [dropped-promises-and-contradictions](dropped-promises-and-contradictions.md), [loosened-checks-judged](loosened-checks-judged.md) and [warnings-that-excuse](warnings-that-excuse.md): undoing what was weakened.
 - [tests-changed-in-0.11.0](tests-changed-in-0.11.0.md): each test that changed, and whether it is as strict.
 
+## The work of 0.12.0
+
+- [who-is-a-witness](who-is-a-witness.md): one rule for whom a check must hear.
+- [tests-changed-in-0.12.0](tests-changed-in-0.12.0.md): each test that changed, and whether it is as strict.
+
 ## Shelved work on top of 0.3.0
 
 - [cost-of-a-packet](cost-of-a-packet.md): twenty tries at a cheaper packet, and a way of measuring that lied.
@@ -183,29 +188,27 @@ The design rests on seven decisions. The first entry under each explains it, and
 
 [Performance](../docs/performance.md) says which targets are missed.
 
-Of the fixes in 0.10.0 and 0.11.0, worst first. These have no expected failure, unless the README lists them too.
+Of the fixes since 0.9.0, worst first. The README's known issues have expected failures, and these have none.
 
-- **14 of the storm's first 92,800 seeds fail,** and none has been looked into, so some may be the storm's own mistakes. In 47180 and 71777, `collect` lacks what was saved, and in 75814 a log has no copy.
-  In 26230 and 67478 both copies lie in one rack. In 25842, 34600 and 60805 a drained host votes again. In 26200, 29617, 38160, 58864, 71780 and 73374 the run does not go on.
-- **Verdicts:** a count with no `from` passes if events end all its `warn` clients but a set-up has finished. What a volume has from its image counts as a killed client's report. A client that reports once and is then killed has been heard.
-  Three sound runs fail a check: a named silent server with only `warn`, a silent client that outlives a `SIGQUIT`, and assertions whose details hold `Infinity`.
-  `shrink` still drops the audit if the fault is an `exec` too. `status` of a study names no verdict, and adding seeds gives status 0 while earlier runs are unjudged.
-- **Two regressions of 0.11.0.** A detached run that fits on no disk retries for minutes while any host is lost, and says only `recovering`; 0.10.0 failed in 12 s. `hosts add` may fail meanwhile.
-  `resume --cluster` keeps an omitted host if the file also lists a new one that is down.
-- **The cluster:** a shutdown host by host ends on two votes, and waits if the lower of those stays down. A host that moved away and back makes an unchanged cluster file look changed.
-  A study's run that was set aside is never released from its hosts. A coordinator stops for a longer history that has lost a log. The study's runner and `collect` still read a reason's text.
-  An unchanged cluster file keeps its added hosts. Several small fixes have no test, and no release's sample has segments 9 or a guest that moved.
-- **The storm** found 20 of the 27 bugs of 0.9.0 that were put back. It swaps addresses only within a rack.
-  Without that limit, a drained and wiped host took a member's place in another rack, and both copies lay in one, so that `collect` without it lacked saved records. In another seed nobody took over for three minutes. Both are leads from the model only.
-- **One trial of `shrink`** once got "Connection reset by peer" from its own new agent, under load. It is unexplained.
-- **Warnings that still excuse a difference:** Compose's networks part nobody; `ulimits`, `pids_limit`, `cap_drop` and `tty` are ignored; a shared writable file is copied. [The list](warnings-that-excuse.md) has the rest.
-- **Guests:** under `cpu: measured`, a wild store into the guest's own kernel does not fail the run, and `rdrand` is the host's. Root keeps capabilities that it drops, a restart keeps additions to /etc/hosts,
-  and the structures of `ioctl`, AIO and rings wait for no cold page. VMs underprice faults on mapped files. `sendfile` to a socket and a VM's hard links had no attempt.
-  [The suites' entry](suites-beside-a-vm.md) has smaller ones. LTP's second run stopped at 799 of 1,185. Btrfs, and Java's and OpenSSL's suites, were not tried.
-- **The network:** 9 of 112 drawn networks with events have under a fifth of 0.9.0's lookahead. A name moves at the end of a `for` even if a second kill still holds its guest.
-  A slow disk that a `when` or a pick heals stays stalled. TCP's tables have 16 seeds for each case, with 0.10.0's VMs, and one draw is 16% ± 7% off.
-- **CPUs:** nothing has run on Intel, and AMX was only imitated.
-- **Tests:** the last fixes of the cluster, the network and the verdicts had no further tester. Most new tests were looped 6 to 20 times, and only under load.
+- **Racks:** an agent that moves to another rack with its data and its address keeps its old rack, so both copies can lie in one. So can they if an empty machine with a new or cloned id takes a silent host's address,
+  or if a `resume` is the first to see that two hosts have swapped addresses. An empty clone of a drained host stays out until `hosts add`, which is a regression.
+- **By reading only:** while a voter is silent, `collect` calls saved what one clerk proves. If that clerk is then lost, it may give one commit less.
+- **The storm** STORM It finds 24 of the 27 bugs of 0.9.0 that were put back.
+- **Verdicts:** a file that a health check or a helper wrote vouches for a killed client, and so does a `running` process in its guest. Two sound runs fail: a server that is killed over 10 s into a slow shutdown,
+  and a stopped client whose last long write has no newline. The seeded test of disturbed runs draws no client with `warn`.
+- **The network:** a trickle of background traffic that joins a heavy flow makes all of it queue twice, for 70% more delay. Cross traffic on one of two parallel paths delays 10% too little, which is a regression.
+  With a receive buffer of 4 KiB or less, TCP takes 19 to 50% less time than in a VM. Several `exec`s that a pause put off are listed as "a, a, a".
+  The VMs' side of TCP's tables is still 0.10.0's. 9 of 112 drawn networks with events have under a fifth of 0.9.0's lookahead.
+- **Guests:** `fio` barely advances in a VM, for a cause that is not known. A VM reads a cold mount at half its disk's rate, and the host's packages in no time. Under `cpu: measured`, `rdrand` is the host's.
+  [The suites' entry](suites-beside-a-vm.md) has smaller ones; 80 of LTP's differences came with a warning, and were not read. Btrfs, and Java's and OpenSSL's suites, were not tried.
+- **The cluster:** `collect`, `attach`, `stop` and `hosts` call hosts that `--cluster` lacks, on purpose. `collect` knows its own earlier warnings by their text, and a study reads blamed hosts from a log.
+  A host that is down when a study releases a run exits with 1 at `SIGTERM`. `cause` in the summary has no test.
+- **Seen once:** a trial of `shrink` got "Connection reset by peer" from its own new agent. An interrupted `collect` left `files.next`, and one with 16 descriptors reported a loss.
+  A `resume` took `localhost` from an earlier `attach`'s cluster file.
+- **Warnings that still excuse a difference:** Compose's `tty` and `dns`, and a shared writable file. [The list](warnings-that-excuse.md) has the rest.
+- **Not tried:** real AMX, the systemd unit, the kernel's OOM killer on an agent, and Python's Antithesis SDK since 0.10.0.
+- **Tests:** the last fixes of racks, guests' files and restarted clients had no further tester. Most new tests were looped fewer than 20 times.
+  The test of a reader that wakes late is [looser on timeouts](tests-changed-in-0.12.0.md) than its first form, which failed on 15 of 32 seeds.
 
 Of large state and faults:
 
@@ -267,43 +270,57 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 0.3.0, by [a check of the promises](promise-checks.md), or by whoever was mending or trying to break the code around it.
 
 - [A `cp -al` backup went on changing with its run](bug-a-backup-of-hard-links-went-on-changing.md)
+- [A wild `bts` on a global changed another guest](bug-a-bit-offset-passed-the-fence.md)
 - [A caretaker outbid a `resume`](bug-a-caretaker-outbid-a-resume.md)
 - [A checkpoint that was still being written took the room that guests needed](bug-a-checkpoint-being-written-took-guests-room.md)
 - [A checkpoint outlived its run](bug-a-checkpoint-outlived-its-run.md)
 - [A forked child had no faults of its own on mapped files](bug-a-childs-file-faults-were-free.md)
+- [A collector missed the pointers in AVX-512's registers](bug-a-collector-missed-wide-registers.md)
+- [A command outlived a crash, and was listed when it had not run](bug-a-command-outlived-a-crash-in-a-pause.md)
+- [Beside a copy of one disk, nobody took a run over](bug-a-copied-disk-stopped-all-takeovers.md)
 - [A copy that was made in mid-run did not read](bug-a-copy-made-in-mid-run-did-not-read.md)
 - [A `when` on a link made a run on five hosts up to 300 times slower](bug-a-cued-link-took-the-lookahead.md)
 - [A damaged last copy lost the run](bug-a-damaged-last-copy-lost-the-run.md)
+- [A worker's death was taken for a cut](bug-a-dead-worker-was-taken-for-a-cut.md)
 - [A deposed coordinator ended its successor's run](bug-a-deposed-coordinator-ended-its-successors-run.md)
 - [A deputy's results filled its host's disk](bug-a-deputys-results-filled-its-disk.md)
 - [A detached run that saves a state never ended](bug-a-detached-save-never-ended.md)
 - [A drain that overlapped the loss of a rack took the majority](bug-a-drain-beside-a-silent-rack-took-the-majority.md)
+- [A drain of a drained host's old address drained nothing](bug-a-drain-by-address-drained-nothing.md)
 - [A drain of the coordinator called the run over](bug-a-drain-of-the-coordinator-called-the-run-over.md)
 - [A drain of the coordinating host returned before the hand-over](bug-a-drain-returned-before-the-hand-over.md)
 - [A drained disk was forgotten, and voted again](bug-a-drained-disk-was-forgotten.md)
 - [A drained host was forgotten, and kept its checkpoint](bug-a-drained-host-was-forgotten-and-kept-its-checkpoint.md)
 - [A host that was drained while it hung woke as a member](bug-a-drained-host-woke-as-a-member.md)
+- [A duel left a `resume` on two votes](bug-a-duel-left-a-resume-on-two-votes.md)
 - [A failed `resume --as-new-run` released its hosts from the old run](bug-a-failed-new-run-released-the-old-one.md)
 - [While no checkpoint fitted, a host that kept failing kept the run at its start](bug-a-failing-host-kept-the-run-at-its-start.md)
 - [A fast plan kept guests on a disk that was filling](bug-a-fast-plan-kept-a-disk-full.md)
 - [A coordinator that one host still heard held up the run](bug-a-half-cut-coordinator-held-the-run.md)
+- [A disk that a `when` or a pick healed stayed stalled](bug-a-healed-disk-stayed-stalled.md)
 - [A drain or Ctrl-C in the last 100 ms hung the run](bug-a-held-worker-finished.md)
 - [A host could not be added again at a new address](bug-a-host-could-not-be-added-at-a-new-address.md)
 - [A host that was lost in its drain ended all saving](bug-a-host-lost-in-its-drain-ended-saving.md)
 - [While checkpoints did not fit, a host that had restarted was never taken back](bug-a-host-was-not-taken-back-without-a-checkpoint.md)
 - [A hung mount under a large file held a run's ending for good](bug-a-hung-mount-held-the-ending.md)
 - [A key deep in an archive was sent to the guests](bug-a-key-deep-in-a-sent-archive-passed.md)
+- [A kill lost a page that ext4 had zeroed in part](bug-a-kill-lost-a-partly-zeroed-page.md)
+- [A later kill undid a failure](bug-a-kill-undid-a-failure.md)
 - [A late prune removed a pack that a repair had just brought](bug-a-late-prune-took-a-repaired-pack.md)
+- [A later pick seemed to change a state's past](bug-a-later-pick-changed-a-states-past.md)
 - [`collect` took a host that had been left out for a second history](bug-a-left-out-host-was-called-a-second-history.md)
+- [A link's line in the summary hid its fault](bug-a-links-line-hid-its-fault.md)
 - [A local host that was added again stayed drained](bug-a-local-host-that-was-added-again-stayed-drained.md)
 - [A copy with another log's frames was collected as the run's](bug-a-log-was-read-without-its-checksum.md)
 - [A relay's message of over 1 GiB killed its agent](bug-a-long-relay-message-killed-an-agent.md)
 - [A lost host that had been added could not be left out](bug-a-lost-added-host-could-not-be-left-out.md)
 - [`--save` did not outlast a lost host](bug-a-lost-host-interrupted-a-save.md)
+- [Whether a masked wild load faulted depended on placement](bug-a-masked-wild-load-depended-on-placement.md)
 - [A measured run failed for two histories, though only one had saved](bug-a-measured-run-failed-for-a-history-that-had-saved-nothing.md)
 - [A member at a drained host's address was ignored](bug-a-member-at-a-drained-address-was-ignored.md)
 - [A move could take a test's fault away](bug-a-move-took-a-tests-fault-away.md)
 - [A host that had moved kept its old rack, or could not come back](bug-a-moved-host-kept-its-old-rack.md)
+- [A name moved while another kill still held its guest](bug-a-name-moved-while-another-kill-held-its-guest.md)
 - [A name moved to an address that its guest did not have](bug-a-name-moved-without-its-guest.md)
 - [A run failed at a needed host's fifth fault](bug-a-needed-host-was-not-awaited.md)
 - [A new run from time 0 forgot the logs that were left](bug-a-new-run-from-time-0-forgot-the-logs.md)
@@ -312,6 +329,8 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A power cut forgot a drain](bug-a-power-cut-forgot-a-drain.md)
 - [A power cut made a results folder forget the added hosts](bug-a-power-cut-lost-the-added-hosts.md)
 - [A rack that was cut off stopped a run for minutes](bug-a-rack-that-is-cut-off-stops-a-run-for-minutes.md)
+- [A host at another's address got that one's rack](bug-a-rack-went-with-the-address.md)
+- [The cluster file of `attach` or `collect` changed the next `resume`](bug-a-readers-cluster-file-changed-the-next-resume.md)
 - [A host that `hosts add` had refused counted in the majority](bug-a-refused-host-counted-in-the-majority.md)
 - [A resume without a majority changed the folder's cluster file](bug-a-refused-resume-changed-the-cluster-file.md)
 - [A refused resume stopped a detached run](bug-a-refused-resume-stopped-a-detached-run.md)
@@ -320,11 +339,15 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A relay held any backlog in memory](bug-a-relay-held-any-backlog.md)
 - [A repair copied part of a growing log, and its keeper was left out](bug-a-repair-copied-a-growing-log.md)
 - [A repeat from time 0 removed the only way on](bug-a-repeat-removed-the-only-way-on.md)
+- [A container's restart kept additions to /etc/hosts](bug-a-restart-kept-additions-to-hosts.md)
 - [A restarted coordinator drained itself for ever](bug-a-restarted-coordinator-drained-itself-for-ever.md)
+- [A `resume` lost to the coordinator that it had stopped](bug-a-resume-lost-to-the-coordinator-that-it-stopped.md)
 - [Disks that lost only their last commit took back what was saved](bug-a-rollback-of-one-commit-went-unseen.md)
+- [A detached run that did not fit tried for minutes, and said only `recovering`](bug-a-run-waited-for-room-in-silence.md)
 - [A whole `collect` kept the failure of an earlier one](bug-a-second-collect-kept-a-false-loss.md)
 - [After two replays in a row, a run could stand still for ever](bug-a-second-stand-in-held-back-its-clocks.md)
 - [A Shadow host's processes with one `start_time` raced](bug-a-shadow-hosts-processes-raced.md)
+- [A synchronous write that ended short was never synced](bug-a-short-synchronous-write-was-not-synced.md)
 - [Shutting a whole cluster down left its run on two votes](bug-a-shutdown-left-a-run-on-two-votes.md)
 - [`--run ID/` wrecked a live run](bug-a-slash-after-an-id-wrecked-the-run.md)
 - [A slow disk outlasted its `for`](bug-a-slow-disk-outlasted-its-for.md)
@@ -332,18 +355,30 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A small guest's mapped files took more of its host than half its memory](bug-a-small-guest-took-64-mib-of-cache.md)
 - [A snapshot of one of two hosts elected itself](bug-a-snapshot-of-one-of-two-hosts-elected-itself.md)
 - [A staggered restart ended a detached run](bug-a-staggered-restart-ended-a-detached-run.md)
+- [A disk that stalled in a join failed a `resume`](bug-a-stall-in-a-join-failed-resume.md)
+- [A stopped process held up others that shared its file](bug-a-stopped-writer-held-up-others.md)
 - [A study kept runs whose sync had failed, and removed sound ones](bug-a-study-kept-runs-whose-sync-failed.md)
+- [A study of a Compose file mixed two builds of an image](bug-a-study-mixed-two-builds-of-an-image.md)
 - [A study that was moved with its scenario was refused](bug-a-study-that-moved-with-its-scenario-was-refused.md)
 - [A study's logs showed guests' output to every user](bug-a-studys-logs-were-public.md)
+- [A study's replaced runs kept their agents from exiting with 0](bug-a-studys-replaced-runs-held-their-hosts.md)
 - [A study's run was called completed before it was synced](bug-a-studys-run-completed-before-its-sync.md)
 - [The summary had the noise of a sum, and a check that of a mean](bug-a-summary-had-the-noise-of-a-sum.md)
 - [A takeover forgot the settings, and the hosts' names and roles](bug-a-takeover-forgot-the-settings.md)
+- [A test used an instruction that Intel's CPUs lack](bug-a-test-used-an-instruction-that-intel-lacks.md)
 - [The host's timer cleared a guest's ID flag](bug-a-tick-cleared-the-id-flag.md)
 - [A VM could not open its output to read as well](bug-a-vm-could-not-open-its-output-to-read.md)
 - [A VM did not resolve a name with a final dot](bug-a-vm-knew-no-final-dot.md)
 - [A VM's seccomp filter was told an address in the kernel](bug-a-vms-filter-gets-a-kernel-address.md)
+- [A VM's mapped pages were too cheap](bug-a-vms-mapped-pages-were-cheap.md)
+- [A VM's overlay lost data that ext4 keeps](bug-a-vms-overlay-showed-through.md)
+- [A VM's wild pointers read the host's stack and clock](bug-a-vms-wild-pointers-read-the-host.md)
+- [In a VM, a write parted a file from its hard links](bug-a-vms-write-parted-hard-links.md)
+- [A volume's files stayed linked to the image's](bug-a-volume-stayed-linked-to-its-image.md)
 - [A detached run that only had to wait was ended](bug-a-waiting-run-was-ended.md)
+- [A wiped host's copy still counted](bug-a-wiped-hosts-copy-still-counted.md)
 - [Records that were never saved bound the epochs after them](bug-abandoned-ending-becomes-the-result.md)
+- [Added runs spoke for the whole study](bug-added-runs-spoke-for-a-study.md)
 - [`hosts add` of a host behind a firewall never returned](bug-adding-a-cut-off-host-never-returned.md)
 - [An addition to a study changed the hosts of its waiting runs](bug-addition-changed-the-hosts-of-waiting-runs.md)
 - [An agent aborted when a real-time signal killed its worker](bug-agent-aborts-on-a-real-time-signal.md)
@@ -351,6 +386,9 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A local agent made a moved results folder again](bug-agent-made-a-moved-folder-again.md)
 - [AIO ignored `RWF_APPEND`, so records overwrote each other](bug-aio-ignored-rwf-append.md)
 - [A name reached the wrong service, or none](bug-alias-reached-wrong-service.md)
+- [`hosts add` took a host that no other could call](bug-an-added-host-was-probed-one-way.md)
+- [An addition at a drained host's address forgot that host](bug-an-addition-forgot-a-drained-disk.md)
+- [An addition was reported before the folder knew of it](bug-an-addition-was-reported-before-the-folder-knew.md)
 - [An event whose pick found nobody still did the rest](bug-an-empty-pick-left-the-rest-of-its-event.md)
 - [Ctrl-C waited for a whole replay](bug-an-interrupt-waited-for-a-replay.md)
 - [An old disk and an empty one saved a second history](bug-an-old-disk-and-an-empty-one-saved-a-second-history.md)
@@ -361,11 +399,15 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Any sync saved other files' names](bug-any-sync-saved-all-names.md)
 - [Gigabytes of messages of one size, and then of another, failed the run](bug-arena-kept-freed-blocks-for-one-size.md)
 - [An assertion was dated by a later report](bug-assertion-had-a-later-time.md)
+- [`attach` passed a gutted folder, and overlooked rolled-back hosts](bug-attach-believed-its-folder-and-the-hosts.md)
+- [`attach` forgot the added hosts during a takeover](bug-attach-forgot-the-added-hosts-in-a-takeover.md)
 - [Attach gave no backtrace](bug-attach-gave-no-backtrace.md)
 - [Attach hung after the hosts got new addresses](bug-attach-hung-after-hosts-got-new-addresses.md)
+- [After `attach`, `saved_until_ns` passed what the folder had, and then went back](bug-attach-took-saved-until-back.md)
 - [AVX-512's registers were lost or ignored](bug-avx512-state-was-lost.md)
 - [Background traffic on a link that an event had changed differed after a restore](bug-background-after-a-restore.md)
 - [Background traffic queued again after a faster link, and outran its links](bug-background-queued-again-after-a-fast-link.md)
+- [Background traffic queued again after joined or parallel links, and after an event](bug-background-queued-again-after-joins-and-events.md)
 - [Background traffic queued again at each hop](bug-background-queued-again-at-each-hop.md)
 - [Background traffic gave wrong queues and losses](bug-background-queues-and-losses.md)
 - [Background traffic was not divided evenly among its paths](bug-background-was-divided-by-router.md)
@@ -390,6 +432,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A write that was reported as cancelled had landed](bug-cancelled-write-had-landed.md)
 - [The carry flag in a fault's frame depended on the neighbours](bug-carry-flag-depended-on-neighbours.md)
 - [Writes kept set-id bits, and two smaller differences](bug-changes-lacked-side-effects.md)
+- [A truncation landed in the middle of a write](bug-changes-landed-inside-a-write.md)
 - [Cheap checkpoints blinded the balancer](bug-cheap-checkpoints-blinded-the-balancer.md)
 - [A check passed although it had not heard from a client](bug-check-overlooked-a-client.md)
 - [A checker's children outlived simclock](bug-checker-outlived-simclock.md)
@@ -406,6 +449,8 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`collect` counted copies that had rotted](bug-collect-counted-rotten-copies.md)
 - [`collect` called records gone that lay on hosts with another key](bug-collect-did-not-name-refusing-hosts.md)
 - [A `collect` that failed midway left a guest with part of its files](bug-collect-leaves-half-the-files.md)
+- [`collect` found no run while a `resume` began](bug-collect-missed-a-setup-that-was-replaced.md)
+- [`collect` called records lost that had moved](bug-collect-missed-copies-that-moved.md)
 - [`collect` of a live run reported a lost ledger](bug-collect-of-a-live-run-reported-a-loss.md)
 - [`collect` preferred a broken history to a whole one](bug-collect-preferred-a-broken-history.md)
 - [`collect` removed what a user had put beside a guest's files](bug-collect-removed-a-users-files.md)
@@ -419,6 +464,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [The events of a Compose file lost their dollar signs](bug-compose-events-lost-their-dollars.md)
 - [Compose's limits on a disk, and its `umask`, were ignored with a warning](bug-compose-ignored-a-disks-limits.md)
 - [Five Compose keys differed from Docker in silence](bug-compose-keys-misread.md)
+- [Compose's networks, limits and open input did nothing](bug-compose-keys-that-bound-a-service-did-nothing.md)
 - [Large unquoted numbers differed from Compose's](bug-compose-respelled-other-numbers.md)
 - [One recovery left both copies of a pack on neighbours](bug-copies-on-neighbours.md)
 - [`core_at` changed the run](bug-core-at-changed-the-run.md)
@@ -437,6 +483,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [With a kill to come, deleted files filled the host's disk](bug-deleted-files-filled-the-host.md)
 - [Deputies that killed their agents were tried for ever](bug-deputies-that-killed-their-agents-were-tried-for-ever.md)
 - [Descriptors in flight outlived a kill](bug-descriptors-in-flight-never-close.md)
+- [`resume --detach` left before the hosts had their logs back](bug-detach-left-before-the-refill.md)
 - [Detaching lost the run's id in silence](bug-detach-lost-the-id-in-silence.md)
 - [`--detach` succeeded though the hosts could not call each other](bug-detach-succeeded-though-the-hosts-could-not-meet.md)
 - [What root did in `/dev` outlived a `kill`](bug-dev-outlived-a-kill.md)
@@ -458,6 +505,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [The run's end cut a child's number](bug-end-cut-a-childs-number.md)
 - [A run was `ended` before its results were whole](bug-ended-before-the-results-were-whole.md)
 - [An endless walk over scattered pages is called stuck late](bug-endless-scattered-walk-is-called-stuck-late.md)
+- [Transfers that began on the same nanosecond still lost other segments than Linux's](bug-equal-starts-still-lost-other-segments.md)
 - [Hosts whose disks were all equally slow were left out in turn](bug-equally-slow-disks-were-left-out-in-turn.md)
 - [The example of a cut-off etcd leader, and its test, assumed one round of election](bug-etcd-test-assumes-one-round.md)
 - [An even split failed a run whose coordinator reached every host](bug-even-split-runs-out-of-cuts.md)
@@ -466,6 +514,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Every host called one survivor at once](bug-every-host-called-one-at-once.md)
 - [Every waiter paid for one wake-up](bug-every-waiter-pays-for-a-wake-up.md)
 - [An exit dropped an asynchronous sync](bug-exit-dropped-an-asynchronous-sync.md)
+- [Exits after an event's signal were misread](bug-exits-after-signals-were-misread.md)
 - [A VM's ext4 confirmed writes that it had not saved](bug-ext4-confirmed-writes-after-errors.md)
 - [A fabric's directed edges had the wrong times](bug-fabrics-edges-had-one-direction.md)
 - [A fork that failed for lack of memory panicked a VM](bug-failed-fork-panicked-a-vm.md)
@@ -493,6 +542,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A folder that a service bound twice became two](bug-folder-bound-twice-split.md)
 - [A folder that a failed try had made was never synced into its parent](bug-folder-of-a-failed-try-was-never-synced.md)
 - [Growing stacks, hints, locks on fault and `/proc/PID/mem` differed from Linux](bug-four-kinds-of-mapping-differed.md)
+- [Four more ways to overlook a client](bug-four-ways-to-overlook-a-client.md)
 - [A guest received datagrams that nobody had sent](bug-fragments-of-two-datagrams-were-joined.md)
 - [Deleting or truncating a large cached file took no time](bug-freeing-cached-pages-was-free.md)
 - [Freeing a file in memory, or dropping one from the cache, took no time](bug-freeing-pages-in-memory-was-free.md)
@@ -502,6 +552,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A futex that was unmapped during a wait aborted the worker](bug-futex-unmapped-during-wait.md)
 - [Waiters for a priority-inheritance condition were woken, not moved](bug-futex-waiters-were-woken-not-moved.md)
 - [Generated code under `cpu: free` got the host's random numbers](bug-generated-code-saw-the-host.md)
+- [Files that a guest was given counted as its report](bug-given-files-counted-as-a-report.md)
 - [A GML graph with node ids of 2^31 or more was refused](bug-gml-ids-had-32-bits.md)
 - [Data called `id` renamed a GraphML node](bug-graphml-data-renamed-nodes.md)
 - [Guests were moved for speed as their run ended](bug-guests-moved-for-speed-as-the-run-ended.md)
@@ -536,6 +587,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Images, and records before a bookmark, were trusted before they were read](bug-images-and-old-records-were-trusted-unread.md)
 - [The comparison with Linux failed on an incast, and the idle round trip's test was loose](bug-incast-compared-at-unequal-computing-time.md)
 - [A command that went on in an indented line was refused](bug-indented-line-was-refused.md)
+- [`Infinity` in an assertion's details failed its check](bug-infinity-in-details-failed-a-check.md)
 - [Ordinary input was refused, or read as something else](bug-input-was-misread.md)
 - [Sequences that shared a descriptor got no read-ahead](bug-interleaved-reads-got-no-read-ahead.md)
 - [Ctrl-C made a study's starting run count as failed](bug-interrupt-failed-a-starting-run.md)
@@ -602,6 +654,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A mapped file's pages were lost to a program once a neighbour had been code](bug-mapping-died-beside-code.md)
 - [A mapping of a given file never showed later writes](bug-mapping-missed-later-writes.md)
 - [A mapping of a cold file paid for all its pages at once, or never](bug-mapping-pays-for-the-wrong-pages.md)
+- [Under `cpu: measured`, instructions that `cpuid` announced raised `SIGILL` by chance](bug-measured-announced-what-it-then-refused.md)
 - [`cpu: measured` charged twice for a first touch](bug-measured-charged-first-touches-twice.md)
 - [`cpu: measured` charged for the simulator's own traps](bug-measured-charged-for-traps.md)
 - [Under `cpu: measured`, a wild store changed another guest](bug-measured-stores-changed-other-guests.md)
@@ -619,11 +672,13 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A mount replaced a link that Docker follows](bug-mount-replaced-a-link.md)
 - [Code that `mremap` moved jumped astray](bug-moved-code-jumps-astray.md)
 - [A command whose folder was moved wrote into the next one at that path](bug-moved-folder-was-written-by-its-path.md)
+- [A detached run stood still, though a command had found its moved hosts](bug-moved-hosts-were-not-told-of-each-other.md)
 - [A moved study's unfinished run lost its checker](bug-moved-study-lost-its-checker.md)
 - [Over 2 GiB of output between two cuts aborted the worker](bug-much-output-in-one-round.md)
 - [An `Always` hid a `Sometimes` with the same message](bug-namesake-hid-a-sometimes.md)
 - [A guest lost its nested task flag at instants of real time](bug-nested-task-flag-was-lost.md)
 - [Some network counters stayed at 0, and all outlived a boot](bug-network-counters-did-not-count.md)
+- [Upgraded agents left a detached run that no build could resume](bug-new-agents-rewrote-an-old-builds-votes.md)
 - [`resume --as-new-run` did not find the old run's large files](bug-new-run-lost-the-sent-files.md)
 - [The new verdicts misjudged three cases](bug-new-verdicts-misjudged-three-cases.md)
 - [nice starved threads on several cores](bug-nice-starves-on-several-cores.md)
@@ -634,10 +689,12 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [One host whose workers kept dying used up the run's tries](bug-one-bad-host-used-up-the-tries.md)
 - [One disk filled while the cluster had room](bug-one-disk-filled-while-others-had-room.md)
 - [One entry that could not be unpacked lost every guest's files](bug-one-entry-loses-all-files.md)
+- [`attach` called something saved that only one host could prove](bug-one-hosts-proof-counted-as-two.md)
 - [One lost host filled the survivors' disks in turn, and the run failed for good](bug-one-lost-host-fills-the-other-disks.md)
 - [One old disk erased saved records](bug-one-old-disk-erased-saved-records.md)
 - [A host with another version of a program could end a recovery](bug-one-other-program-ended-a-recovery.md)
 - [Drains or losses left all copies in one rack, with no warning](bug-one-rack-was-left-without-a-warning.md)
+- [One service vouched for another](bug-one-service-vouched-for-another.md)
 - [One VM's trouble lost every guest's files](bug-one-vm-lost-every-guests-files.md)
 - [Open MPI 5 and OpenSSH 10's server did not work](bug-open-mpi-5-and-openssh-10-do-not-work.md)
 - [A dependency with `required: false` held up its service](bug-optional-dependency-blocked-start.md)
@@ -652,6 +709,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`PR_SET_PDEATHSIG` ignored threads](bug-parent-death-signal-ignored-threads.md)
 - [What `collect` showed of partly lost records lacked the last packets](bug-partial-collect-lacks-packets.md)
 - [A partition with an empty side was misreported both ways](bug-partition-with-an-empty-side.md)
+- [A link's use in a run's last interval is too low](bug-peak-use-of-a-last-interval.md)
 - [`pidfd_send_signal` sent a signal that Linux refuses](bug-pidfd-sent-a-refused-signal.md)
 - [A failure with pinned guests could not be repeated or shrunk](bug-pinned-guests-could-not-be-shrunk.md)
 - [Full pipes and Unix sockets exhausted a guest's kernel and failed the run](bug-pipes-and-unix-sockets-exhaust-arena.md)
@@ -697,6 +755,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`report` hung when it could not write](bug-report-hung-when-it-could-not-write.md)
 - [`report` succeeded on damaged records](bug-report-passed-damaged-records.md)
 - [The report's peak wait ignored a change of bandwidth](bug-report-wait-ignored-events.md)
+- [An `ioctl`, AIO and rings did not wait for cold pages](bug-requests-did-not-wait-for-cold-pages.md)
 - [`hosts` and SIGTERM never ended while a detached run waited for a file](bug-requests-waited-for-deputies-that-waited.md)
 - [A reset during a blocked write read as an orderly end](bug-reset-read-as-a-clean-end.md)
 - [Five resource limits were not enforced, and no status told of a core](bug-resource-limits-were-not-enforced.md)
@@ -706,10 +765,13 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Results were open to every user of the machine](bug-results-were-open-to-other-users.md)
 - [`resume` began a run again on hosts that had never voted in it](bug-resume-began-a-run-again-without-a-majority.md)
 - [A detached run's folder said so for too long](bug-resume-detach-succeeded-without-hosts.md)
+- [`resume` forgot the rack that `hosts add` had named](bug-resume-forgot-the-rack-of-an-addition.md)
+- [`resume --cluster` used hosts that its file left out](bug-resume-guessed-whether-its-file-had-changed.md)
 - [`resume` ignored the spares of its cluster file](bug-resume-ignored-its-spares.md)
 - [`resume` kept to the wrong hosts](bug-resume-kept-the-wrong-hosts.md)
 - [`resume` gave status 0 for a folder that fails its audit](bug-resume-passed-a-folder-that-fails-its-audit.md)
 - [`resume` called a copy completed that had only part of the results](bug-resume-passed-off-a-torn-copy.md)
+- [After two hosts swapped addresses, `resume` swapped their racks](bug-resume-swapped-racks-back.md)
 - [`resume` trusted what a failed sync had left](bug-resume-trusted-a-failed-sync.md)
 - [`resume` of a `--save` gave status 0 with no state](bug-resumed-save-gave-status-0.md)
 - [A retired block led back to itself](bug-retired-block-led-to-itself.md)
@@ -720,6 +782,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Three requests of a ring answered unlike Linux's](bug-rings-followed-the-plain-calls-too-closely.md)
 - [Rings took what Linux refuses](bug-rings-took-what-linux-refuses.md)
 - [After a rollback of the disks, a summary showed more than it called saved](bug-rolled-back-disks-lowered-the-saved-point.md)
+- [Root kept the capabilities that it dropped](bug-root-kept-dropped-capabilities.md)
 - [A rotten pack failed a run on two hosts, though the other copy was sound](bug-rotten-pack-of-two-hosts.md)
 - [Routers did not lower a packet's TTL](bug-routers-did-not-lower-a-ttl.md)
 - [Routers made a damaged IP header look sound](bug-routers-healed-damaged-headers.md)
@@ -735,6 +798,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A second link to a given file undid its synced changes](bug-second-link-undid-a-write.md)
 - [Each seek counted its file's blocks](bug-seeks-counted-a-files-blocks.md)
 - [`sendfile` and `splice` copied at once](bug-sendfile-copied-at-once.md)
+- [`sendfile` gave a socket a copy](bug-sendfile-gave-a-socket-a-copy.md)
 - [A file that the scenario sent counted as a client's report](bug-sent-file-counted-as-a-report.md)
 - [A server that hung in its shutdown passed](bug-server-ignored-its-stop.md)
 - [A service kept its tmpfs over a restart, and its children after its end](bug-service-outlived-its-container.md)
@@ -750,6 +814,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Guests' files got other names in the results, by placement](bug-short-names-clashed-between-guests.md)
 - [Short spells of misses were charged in part or not at all](bug-short-spells-of-misses-were-free.md)
 - [A short transfer through a shallow queue was 15% quicker or 17% slower than Linux's](bug-short-transfers-through-shallow-queues.md)
+- [`shrink` dropped the audit if the fault was an `exec` too](bug-shrink-dropped-an-audit-beside-an-exec.md)
 - [`shrink` removed the audit, and said that no fault mattered](bug-shrink-removed-the-audit.md)
 - [A signal cut a ring's `MSG_WAITALL` short](bug-signal-cut-a-rings-request.md)
 - [SIGTERM between two coordinators skipped the drain](bug-sigterm-between-coordinators-skipped-the-drain.md)
@@ -775,6 +840,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`cpu.speed` did not divide the time of processes that share a core](bug-speed-missed-shared-cores.md)
 - [A spinning thread was charged late or never](bug-spinning-thread-charged-late.md)
 - [Splicing into a packet pipe lost bytes](bug-splice-made-packets.md)
+- [Spliced bytes turned to zeros when their file was removed](bug-spliced-bytes-turned-to-zeros.md)
 - [A rebuilt image ran as its old build](bug-stale-image-ran.md)
 - [Stalled connections exhausted a guest's kernel and aborted its worker](bug-stalled-connections-exhaust-arena.md)
 - [A stalled tunnel, or `localhost` in a cluster file, hung a run](bug-stalled-tunnel-hung-a-run.md)
@@ -785,6 +851,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A saved state refused a new check of assertions](bug-state-refused-an-assertion-check.md)
 - [A flood just under a core's limit stopped every thread](bug-steady-flood-stops-threads.md)
 - [A stepped branch did not wait for a cold mapped page](bug-stepped-branch-skipped-its-wait.md)
+- [`stop` believed one old disk](bug-stop-believed-one-old-disk.md)
 - [Stop called a running run not running](bug-stop-called-a-running-run-not-running.md)
 - [A stop did not interrupt calls](bug-stop-did-not-interrupt-calls.md)
 - [A `stop` excused any death of a server](bug-stop-excused-a-crash.md)
@@ -797,6 +864,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [`--strace` made a guest wait for pages that only the trace had read](bug-strace-waited-for-cold-pages.md)
 - [Ordinary pointer bugs changed a neighbour or killed the worker](bug-stray-pointers-reached-others.md)
 - [A `rep` string paid only for its length](bug-strings-paid-for-no-bandwidth.md)
+- [Studies and `collect` decided by the text of a failure](bug-studies-read-a-failures-text.md)
 - [A study gave runs one copy, or stopped, when hosts came and went](bug-study-and-its-hosts.md)
 - [A study deleted a run that had lost its summary, and replaced the user's own files](bug-study-deletes-files.md)
 - [A study passed without the assertions that it needed](bug-study-excused-missing-assertions.md)
@@ -823,6 +891,8 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Tests shared the folder that pytest was started in](bug-tests-shared-the-folder-they-were-started-in.md)
 - [Tests failed, or passed without their fault, when a run ended before it](bug-tests-whose-runs-end-before-the-fault.md)
 - [The cluster's key reached guests through variables, and in encoded forms](bug-the-key-reached-guests-by-other-routes.md)
+- [The new parts misjudged seven cases](bug-the-new-parts-misjudged-seven-cases.md)
+- [The smallest signal stack was too small](bug-the-smallest-signal-stack-was-too-small.md)
 - [A TTL of 64 or more never ran out](bug-the-usual-ttl-never-ran-out.md)
 - [A given file vanished, a populated mapping was no copy, and a failed bind lost data](bug-three-silent-differences.md)
 - [Three small errors in `logs` and studies](bug-three-small-errors-in-logs-and-studies.md)
@@ -836,8 +906,10 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Translated code changed a program's flags, and the word that `ret N` pops](bug-translated-code-changed-flags.md)
 - [A program can tell that it was translated](bug-translation-shows.md)
 - [A link that was turned before its program's first start ran the new program](bug-turned-link-runs-another-program.md)
+- [Two comparisons with Linux passed by luck](bug-two-comparisons-with-linux-passed-by-luck.md)
 - [The summary claimed two copies too soon](bug-two-copies-were-claimed-too-soon.md)
 - [Two processes' output was spliced into numbers that nobody printed](bug-two-processes-spliced-a-metric.md)
+- [A killed audit and a paused client counted as having run](bug-two-silent-processes-counted-as-having-run.md)
 - [An assertion's report without its newline was dropped](bug-unfinished-report-was-dropped.md)
 - [A host that could not run a guest was found only when its workers died](bug-unfit-hosts-failed-in-the-run.md)
 - [`--until` could lie before the state of `--from`](bug-until-before-the-state.md)
