@@ -190,10 +190,11 @@ The design rests on seven decisions. The first entry under each explains it, and
 
 Of the fixes since 0.9.0, worst first. The README's known issues have expected failures, and these have none.
 
+- **5 of the storm's 73,250 seeds from 100000 fail,** and none has been looked into, so some may be the storm's own mistakes. In 150032 `collect` lacks what was saved after a power loss, and in 141226 both copies lie in one rack.
+  In 134192 guests' output fails the audit, in 150277 a run has no reason where the storm expects "no majority", and in 165888 the run does not go on. The storm finds 24 of the 27 bugs of 0.9.0 that were put back.
 - **Racks:** an agent that moves to another rack with its data and its address keeps its old rack, so both copies can lie in one. So can they if an empty machine with a new or cloned id takes a silent host's address,
   or if a `resume` is the first to see that two hosts have swapped addresses. An empty clone of a drained host stays out until `hosts add`, which is a regression.
 - **By reading only:** while a voter is silent, `collect` calls saved what one clerk proves. If that clerk is then lost, it may give one commit less.
-- **The storm** STORM It finds 24 of the 27 bugs of 0.9.0 that were put back.
 - **Verdicts:** a file that a health check or a helper wrote vouches for a killed client, and so does a `running` process in its guest. Two sound runs fail: a server that is killed over 10 s into a slow shutdown,
   and a stopped client whose last long write has no newline. The seeded test of disturbed runs draws no client with `warn`.
 - **The network:** a trickle of background traffic that joins a heavy flow makes all of it queue twice, for 70% more delay. Cross traffic on one of two parallel paths delays 10% too little, which is a regression.
@@ -208,6 +209,7 @@ Of the fixes since 0.9.0, worst first. The README's known issues have expected f
 - **Warnings that still excuse a difference:** Compose's `tty` and `dns`, and a shared writable file. [The list](warnings-that-excuse.md) has the rest.
 - **Not tried:** real AMX, the systemd unit, the kernel's OOM killer on an agent, and Python's Antithesis SDK since 0.10.0.
 - **Tests:** the last fixes of racks, guests' files and restarted clients had no further tester. Most new tests were looped fewer than 20 times.
+  `test_a_host_is_lost_while_disks_are_half_full` once ran out of its 300 s at a load of 140, and its folder was not kept. 0.11.0 took 174 s at a load of 40 to 100.
   The test of a reader that wakes late is [looser on timeouts](tests-changed-in-0.12.0.md) than its first form, which failed on 15 of 32 seeds.
 
 Of large state and faults:

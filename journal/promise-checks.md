@@ -465,3 +465,15 @@ A tester who wrote none of the code checked 9e8c656e, after the last change to t
 
 Seed 31073 was stopped for want of time while it still made progress. Seed 31053, a measured run with several disks rolled back, failed by name as promised. The check found all 29 planted violations.
 corvid-wan at full size had every reply right, and one digest on one host and on three with a host killed.
+
+## 0.12.0
+
+A tester who wrote none of the code checked eaa6f490, on an Intel Xeon. One change to the source came later: a VM's programs keep their command line on the host.
+
+| Check | Seeds | Judged | Breaches |
+| --- | --- | --- | --- |
+| The outside check, adapted anew to `sender_off` and to ext4's rule for renames | 42001 to 42100 | 100 | 0 |
+| [The drill](the-drill.md), without real disks | 42001 to 42030 | 30 | 0 |
+
+The outside check did 371 faults, and found all 24 planted violations. Three measured runs with several disks rolled back failed by name, as promised. Seed 42028 took 452 s, and was not looked into.
+Five seeds of the storm [failed](README.md#left-undone).

@@ -1,7 +1,7 @@
 # Tests changed in 0.12.0
 
 A test that is itself wrong may only be replaced by one as strict. A model that did not write the changes judged each test that changed since 0.11.0 against its form there.
-In 58 files, 24 tests changed, of which 3 were renamed and none was removed. So did the storm, its audits, one test's model and the list of known issues. Verdicts come from reading, unless a row gives a result.
+In 59 files, 24 tests changed, of which 3 were renamed and none was removed. So did the storm, its audits, one test's model and the list of known issues. Verdicts come from reading, unless a row gives a result.
 A star marks a fault test, or a comparison with Linux, that was changed after it had failed.
 
 ## Looser

@@ -62,7 +62,7 @@ class Audit {
   cluster::Epoch newest_epoch_;
   cluster::History proposal_;
   std::optional<cluster::Ledger> deposed_;  // The last proposal, if it was excused.
-  cluster::Ledger committed_;  // The newest that a later one proves to be.
+  cluster::Ledger committed_;               // The newest that a later one proves to be.
   Instant saved_until_;
   std::map<const Machine*, Instant> shown_until_;
   std::map<GuestId, std::string> saved_output_;

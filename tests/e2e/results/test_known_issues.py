@@ -8,7 +8,10 @@ import sys
 from support.harness import ROOT
 
 TESTS_OF = {
-    "Wild pointers": ["a_wild_store_to_the_workers_data_faults", "a_vms_translations_are_out_of_reach"],
+    "Wild pointers": [
+        "a_wild_store_to_the_workers_data_faults",
+        "a_vms_translations_and_command_line_are_out_of_reach",
+    ],
     "Cache misses": [
         "short_spells_of_misses_in_a_long_loop_take_time",
         "a_short_pipeline_takes_the_same_work_at_any_speed",

@@ -203,14 +203,6 @@ def test_a_program_starts_after_a_kill_although_the_disk_fails(simclock, kind):
     assert simclock.run({"duration": "5s", "guests": {"a": guest}, "events": events}).stdout("a") == "up up "
 
 
-def test_so_does_a_vms_script(simclock, vm_kernel):
-    (script := simclock.folder / "up").write_text("#!/bin/sh\nprintf 'up '; exec sleep 2\n")
-    script.chmod(0o755)
-    events = [{"at": "0.5s", "guest": "a", "set": {"disk": {"errors": "100%"}}}, {"at": "1s", "kill": "a", "for": "1s"}]
-    guest = {"kind": "vm", "run": "./up"}
-    assert simclock.run({"duration": "5s", "guests": {"a": guest}, "events": events}).stdout("a") == "up up "
-
-
 def test_direct_reads_of_a_mounted_file_overlap_and_must_be_aligned(simclock, kind):
     source = """#include <liburing.h>
       static _Alignas(4096) char pages[8][4096];

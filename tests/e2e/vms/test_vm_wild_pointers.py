@@ -7,6 +7,7 @@ from support.small_programs import c_source, compile_c
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 MIB = 1 << 20
+COMMAND_LINE = 0x7FFFFFFFE000
 
 
 def readable_in(simclock, *ranges):
@@ -17,10 +18,11 @@ def readable_in(simclock, *ranges):
 def test_the_hosts_stack_and_clock_are_out_of_reach(simclock):
     """With fixed addresses, Linux puts the stack at the top, and other mappings from 128 MiB below it."""
     top = 1 << 47
-    ranges = [(1 << 46, (1 << 46) + MIB), (top - MIB, top), (top - 132 * MIB, top - 127 * MIB)]
+    ranges = [(1 << 46, (1 << 46) + MIB), (top - MIB, COMMAND_LINE), (top - 132 * MIB, top - 127 * MIB)]
     assert readable_in(simclock, *ranges) == "done"
 
 
 @open_bug("a VM's translated code does not check addresses")
-def test_a_vms_translations_are_out_of_reach(simclock):
-    assert readable_in(simclock, (0x5A5A00000000, 0x5A5A00001000)) == "done"
+@pytest.mark.parametrize("page", [0x5A5A00000000, COMMAND_LINE], ids=hex)
+def test_a_vms_translations_and_command_line_are_out_of_reach(simclock, page):
+    assert readable_in(simclock, (page, page + 1)) == "done"

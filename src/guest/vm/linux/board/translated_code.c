@@ -141,12 +141,22 @@ static void map_on_host(unsigned long at, size_t size, long protection, long fla
   }
 }
 
+// From here to the top of the host's stack. It stays, so that `ps` can tell whose process this is.
+extern char* program_invocation_name;
+
+static unsigned long page_of_the_command_line(void) { return (unsigned long)program_invocation_name & PAGE_MASK; }
+
+// In a program's new process, which has its own copy.
+void simclock_wipe_the_hosts_stack(void) {
+  memset((void*)page_of_the_command_line(), 0, offset_in_page(program_invocation_name));
+}
+
 // A program's process is a copy of the kernel's, with the host's stack and the pages that tell the host's time.
 void simclock_unmap_the_hosts(struct mm_id* program) {
-  const unsigned long past_ours = SIMCLOCK_DIRECTORY_AT + SIMCLOCK_DIRECTORY_BYTES, top = (1UL << 47) - PAGE_SIZE;
+  const unsigned long past_ours = SIMCLOCK_DIRECTORY_AT + SIMCLOCK_DIRECTORY_BYTES;
 
   unmap(program, 0, STUB_START);
-  unmap(program, past_ours, top - past_ours);
+  unmap(program, past_ours, page_of_the_command_line() - past_ours);
 }
 
 // Programs inherit these from the kernel's process.
