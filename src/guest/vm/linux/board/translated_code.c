@@ -149,6 +149,11 @@ static unsigned long page_of_the_command_line(void) { return (unsigned long)prog
 // In a program's new process, which has its own copy.
 void simclock_wipe_the_hosts_stack(void) {
   memset((void*)page_of_the_command_line(), 0, offset_in_page(program_invocation_name));
+  // Without this page below it, the stack would grow again to meet a wild pointer.
+  if (syscall(__NR_mmap, page_of_the_command_line() - PAGE_SIZE, PAGE_SIZE, (long)PROT_NONE,
+              (long)(MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS), -1L, 0L) == -1) {
+    syscall(__NR_exit, 1L);
+  }
 }
 
 // A program's process is a copy of the kernel's, with the host's stack and the pages that tell the host's time.
@@ -156,7 +161,7 @@ void simclock_unmap_the_hosts(struct mm_id* program) {
   const unsigned long past_ours = SIMCLOCK_DIRECTORY_AT + SIMCLOCK_DIRECTORY_BYTES;
 
   unmap(program, 0, STUB_START);
-  unmap(program, past_ours, page_of_the_command_line() - past_ours);
+  unmap(program, past_ours, page_of_the_command_line() - PAGE_SIZE - past_ours);
 }
 
 // Programs inherit these from the kernel's process.
