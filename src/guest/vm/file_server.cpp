@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/hash.h"
 #include "base/serialize.h"
 
 extern "C" const uint8_t simclock_vm_init[], simclock_vm_init_end[];
@@ -36,12 +37,23 @@ Result<std::pair<std::string, std::string>> split(std::string_view asked) {
 
 Bytes copy_of(ByteView bytes) { return {bytes.begin(), bytes.end()}; }
 
-Bytes entries_from(uint64_t first, std::vector<kernel::NameAndType> names) {
+// One that follows from a name lies above ext4's, and below those of files with several names.
+uint64_t inode_of(uint64_t shared, std::string_view mount, const std::string& path) {
+  constexpr uint64_t kFirst = uint64_t{1} << 50;
+  return shared != 0 ? shared : kFirst + hash64(as_view(std::string(mount) + path)) % kFirst;
+}
+
+Bytes entries_from(uint64_t first, std::string_view mount, const std::filesystem::path& folder,
+                   std::vector<kernel::NameAndType> names) {
+  constexpr size_t kLongestEntry = sizeof(uint64_t) + NAME_MAX + 2;
   names.insert(names.begin(), {{".", S_IFDIR}, {"..", S_IFDIR}});
   Bytes entries;
-  for (uint64_t at = first; at < names.size() && entries.size() + NAME_MAX + 2 <= SIMCLOCK_MAX_PAYLOAD; ++at) {
-    entries.push_back(IFTODT(names[at].type));
-    append(entries, as_view(names[at].name));
+  for (uint64_t at = first; at < names.size() && entries.size() + kLongestEntry <= SIMCLOCK_MAX_PAYLOAD; ++at) {
+    const auto& [name, type, shared] = names[at];
+    const std::string path = name == "." ? folder : name == ".." ? folder.parent_path() : folder / name;
+    append(entries, bytes_of(inode_of(shared, mount, path)));
+    entries.push_back(IFTODT(type));
+    append(entries, as_view(name));
     entries.push_back(0);
   }
   return entries;
@@ -55,10 +67,12 @@ bool is_program(const Place& place) {
   return as_text(start) == ELFMAG || as_text(start).starts_with("#!");
 }
 
-// As in a process guest, programs and libraries never wait for the disk.
-bool is_data(const Place& place) {
-  return place.source && !place.source->is_installed() &&
-         place.source->text() != (HostPath::bundle() / scenario::kBundledLoaderCache).text() && !is_program(place);
+uint32_t marks_of_code(const Place& place) {
+  if (is_program(place)) {
+    return SIMCLOCK_FILE_IS_PROGRAM | SIMCLOCK_FILE_MAPS_FREELY;
+  }
+  const bool is_loaders = place.source->text() == (HostPath::bundle() / scenario::kBundledLoaderCache).text();
+  return place.source->is_installed() || is_loaders ? SIMCLOCK_FILE_MAPS_FREELY : 0;
 }
 
 uint32_t marks_of_data(const BootPlan& plan) {
@@ -106,6 +120,9 @@ FileServer::Answer FileServer::answer(const simclock_request& request, ByteView 
   if (request.kind == SIMCLOCK_FILE_READ) {
     return read(load<uint32_t>(payload.data()), request.time);
   }
+  if (request.kind == SIMCLOCK_FILE_SPEND_WARMTH) {
+    return spend_warmth(load<simclock_file_pages>(payload.data()));
+  }
   Result<Answer> answer = answer_about(request, as_text(payload));
   return answer ? std::move(*answer) : Answer{-answer.error().code};
 }
@@ -115,13 +132,14 @@ Result<FileServer::Answer> FileServer::answer_about(const simclock_request& requ
   const Place place = TRY(find(mount, path));
   const HostPath::Facts& facts = place.facts;
   if (request.kind == SIMCLOCK_FILE_STATUS) {
+    const uint64_t inode = inode_of(facts.inode, mount, path);
     return Answer{0, copy_of(bytes_of(simclock_file_status{.mode = facts.mode,
                                                            .size = facts.size,
                                                            .modified = static_cast<uint64_t>(facts.modified / 1s),
                                                            .uid = facts.uid,
                                                            .gid = facts.gid,
                                                            .links = facts.links,
-                                                           .inode = facts.inode}))};
+                                                           .inode = inode}))};
   }
   if (request.kind == SIMCLOCK_FILE_OPEN && S_ISREG(facts.mode)) {
     return open(asked, place);
@@ -131,9 +149,8 @@ Result<FileServer::Answer> FileServer::answer_about(const simclock_request& requ
   }
   if (request.kind == SIMCLOCK_FILE_LIST && S_ISDIR(facts.mode)) {
     using Names = std::vector<kernel::NameAndType>;
-    return Answer{0, entries_from(request.time, mount == kLowerTree ? TRY(tree_.list(path))
-                                                : place.source      ? TRY(place.source->list())
-                                                                    : Names{})};
+    Names names = mount == kLowerTree ? TRY(tree_.list(path)) : place.source ? TRY(place.source->list()) : Names{};
+    return Answer{0, entries_from(request.time, mount, path, std::move(names))};
   }
   // A folder is opened before it is listed, and never read.
   return request.kind == SIMCLOCK_FILE_OPEN ? open(asked, Place::folder()) : Errno{EINVAL};
@@ -147,11 +164,22 @@ Result<FileServer::Answer> FileServer::open(std::string_view path, const Place& 
   if (is_new) {
     opened_.push_back(place);
   }
-  return Answer{entry->second | (is_data(place) ? marks_of_data_ : 0)};
+  return Answer{entry->second | (place.source ? marks_of_data_ | marks_of_code(place) : 0)};
+}
+
+FileServer::Answer FileServer::spend_warmth(const simclock_file_pages& pages) {
+  std::vector<bool>& spent = spent_pages_[pages.handle];
+  spent.resize(std::max<size_t>(spent.size(), pages.first + pages.count));
+  Answer named_before;
+  for (uint64_t page = pages.first; page < pages.first + pages.count; ++page) {
+    named_before.result += spent[page] ? 1 : 0;
+    spent[page] = true;
+  }
+  return named_before;
 }
 
 FileServer::Answer FileServer::read(uint32_t handle, uint64_t offset) const {
-  const Place& place = opened_.at(handle & ~marks_of_data_);
+  const Place& place = opened_.at(handle & ~SIMCLOCK_FILE_MARKS);
   const uint64_t size = place.facts.size;
   offset = std::min(offset, size);
   Bytes bytes(std::min<uint64_t>(size - offset, SIMCLOCK_MAX_PAYLOAD));

@@ -29,6 +29,7 @@ class FileServer {
   [[nodiscard]] Result<Place> find(std::string_view mount, const std::string& path) const;
   [[nodiscard]] Result<Place> find_in_boot_folder(std::string_view name) const;
   Result<Answer> answer_about(const simclock_request& request, std::string_view asked);
+  Answer spend_warmth(const simclock_file_pages& pages);
   Result<Answer> open(std::string_view path, const Place& place);
   [[nodiscard]] Answer read(uint32_t handle, uint64_t offset) const;
 
@@ -39,6 +40,7 @@ class FileServer {
   LowerTree tree_;
   std::vector<Place> opened_;
   std::map<std::string, uint32_t, std::less<>> handles_;
+  std::map<uint64_t, std::vector<bool>> spent_pages_;  // By handle. Kept here, where it takes none of the VM's memory.
 };
 
 }  // namespace simclock::vm

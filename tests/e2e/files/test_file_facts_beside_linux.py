@@ -237,7 +237,7 @@ def test_the_hard_links_of_a_volume_stay_one_file(simclock, kind):
     assert output_of(simclock, {**guest, "run": ["sh", "-c", "echo new > /data/one; cat /data/other"]}) == "new"
 
 
-@pytest.mark.parametrize("kind", ["process", pytest.param("vm", marks=open_bug("the overlay shows its layers"))])
+@BOTH_KINDS
 @pytest.mark.parametrize(
     "fact",
     [
@@ -254,7 +254,14 @@ def test_a_mounted_files_numbers_agree_with_its_folder(simclock, kind, fact):
     assert output_of(simclock, {"kind": kind, "cpu": "free", "run": run, "mounts": {"/data": "data"}}) == "True"
 
 
-@pytest.mark.parametrize("kind", ["process", pytest.param("vm", marks=open_bug("hostfs forgets what it has read"))])
+@pytest.mark.parametrize("kind", ["process", pytest.param("vm", marks=open_bug("the overlay counts only in a copy"))])
+def test_a_large_given_file_stops_counting_a_removed_name(simclock, kind):
+    image = busybox_image(simclock, file("one", "rows" * 2000), hard_link("other", "one"))
+    guest = {"kind": kind, "image": image, "user": "root", "run": ["sh", "-c", "rm /one; stat -c %h /other"]}
+    assert output_of(simclock, guest) == "1"
+
+
+@BOTH_KINDS
 def test_a_mounted_page_that_has_left_the_cache_waits_for_the_disk(simclock, kind):
     (simclock.folder / "table").write_text("rows" * 1024)
     script = """

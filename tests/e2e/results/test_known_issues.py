@@ -23,12 +23,11 @@ TESTS_OF = {
     "Prices": [
         "the_first_use_of_a_programs_own_pages_takes_time",
         "a_clock_read_costs_about_its_price",
-        "a_mounted_page_that_has_left_the_cache_waits_for_the_disk",
     ],
     "Files": [
         "an_overwrite_shows_in_these_lent_pages_too",
         "the_hosts_hard_links_are_one_file",
-        "a_mounted_files_numbers_agree_with_its_folder",
+        "a_large_given_file_stops_counting_a_removed_name",
     ],
     "Mappings": [
         "a_private_mapping_goes_to_the_free_address_that_it_hints_at",

@@ -1,5 +1,7 @@
 """A VM's mounts and image lie under an overlay, which must not show. Process guests have to agree."""
 
+import os
+
 import pytest
 
 from support.images import busybox_image, file, folder
@@ -189,6 +191,36 @@ def test_a_mounted_file_is_read_at_the_disks_speed_after_a_kill(simclock, kind):
     after = f"exec 2>&1; TIMEFORMAT=%R; {reads}"
     took = after_a_kill(simclock, kind, ":", after, disk={"bandwidth": "10MBps"})
     assert list(map(float, took)) == pytest.approx([0.2, 0, 0.2], abs=0.02)
+
+
+def timed(*commands):
+    return "exec 2>&1; TIMEFORMAT=%R; " + "; ".join(f"time {command} > /dev/null" for command in commands)
+
+
+def test_reads_ahead_of_a_cold_mount_overlap(simclock, kind):
+    """Of the 16 requests of 128 KiB, two are under way at a time."""
+    [took] = after_a_kill(
+        simclock,
+        kind,
+        ":",
+        "cat began; " + timed("dd if=table bs=4K status=none"),
+        disk={"latency": "10ms", "spread": 0},
+    )
+    assert 0.07 < float(took) < 0.12
+
+
+@pytest.mark.parametrize("path", ["/usr/include/elf.h", "/usr/bin/tar"])
+def test_the_hosts_packages_are_cold_after_a_kill(simclock, kind, path):
+    after = "cat began; " + timed(f"cat {path}", f"cat {path}", "perl -e 1")
+    took = after_a_kill(simclock, kind, ":", after, disk={"bandwidth": "2MBps"})
+    assert list(map(float, took)) == pytest.approx([os.path.getsize(path) / 2e6, 0, 0], abs=0.04)
+
+
+@pytest.mark.parametrize("path", ["/data/table", "/scenario/data/table"])
+def test_a_given_file_is_warm_until_it_is_made_cold_and_then_cached_again(simclock, kind, path):
+    before = timed(f"dd if={path} iflag=nocache count=0 status=none", f"cat {path}", f"cat {path}")
+    took = after_a_kill(simclock, kind, before, ":", disk={"bandwidth": "10MBps"})
+    assert list(map(float, took)) == pytest.approx([0, 0.2, 0], abs=0.02)
 
 
 @pytest.mark.parametrize("mounts, counts", [({}, "11"), ({"/etc/hosts": {"text": "::1 own\n"}}, "12")])

@@ -40,6 +40,7 @@ void simclock_retime_disk(u64 now);
 void __noreturn simclock_lose_power(void);
 long simclock_take_corruption(void __user* into);
 long simclock_flip_bit(const struct simclock_flip __user* from);
+int simclock_read_file(int handle, unsigned long long* offset, char* into, int length);
 void simclock_nic_receive(const struct simclock_answer* packet);
 bool simclock_nic_is_full(void);
 void simclock_nic_expect_room(u64 at);

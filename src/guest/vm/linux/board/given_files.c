@@ -35,7 +35,7 @@ static struct bio* ask_disk_for(size_t bytes) {
   return last;
 }
 
-static bool meets_disk(int handle) { return (handle & SIMCLOCK_FILE_IS_ON_DISK) && !is_global_init(current); }
+bool simclock_meets_disk(int handle) { return (handle & SIMCLOCK_FILE_IS_ON_DISK) && !is_global_init(current); }
 
 static int wait_for(struct bio* request) {
   const int error = submit_bio_wait(request);
@@ -59,7 +59,7 @@ ssize_t simclock_read_directly(struct kiocb* call, struct iov_iter* to, int hand
   if (bytes > 0 && !IS_ALIGNED(call->ki_pos | iov_iter_alignment(to), SECTOR_SIZE)) {
     return -EINVAL;
   }
-  if (bytes == 0 || !meets_disk(handle)) {
+  if (bytes == 0 || !simclock_meets_disk(handle)) {
     return 0;
   }
   if (is_sync_kiocb(call)) {
@@ -78,9 +78,106 @@ ssize_t simclock_read_directly(struct kiocb* call, struct iov_iter* to, int hand
   return -EIOCBQUEUED;
 }
 
-// A direct read makes its own request.
-int simclock_wait_if_cold(const struct file* file, int handle, size_t bytes) {
-  const bool is_cold = meets_disk(handle) && (handle & SIMCLOCK_FILE_BEGINS_COLD) && !(file->f_flags & O_DIRECT);
+static bool is_all_cold;
 
-  return is_cold ? wait_for(ask_disk_for(bytes)) : 0;
+void simclock_make_all_cold(void) { is_all_cold = true; }
+
+// A page that begins warm comes in no time only once. Gives how many of these have had their turn.
+static u64 spend_warmth(int handle, pgoff_t first, u64 count) {
+  const struct simclock_file_pages pages = {.handle = handle, .first = first, .count = count};
+
+  if (is_all_cold || (handle & SIMCLOCK_FILE_BEGINS_COLD)) {
+    return count;
+  }
+  return simclock_ask(SIMCLOCK_FILE_SPEND_WARMTH, 0, &pages, sizeof(pages))->reply.time;
+}
+
+// As in generic_fadvise, a page that is named in part stays, unless it is the file's last.
+void simclock_make_cold(struct file* file, int handle, loff_t offset, loff_t bytes) {
+  const u64 size = i_size_read(file_inode(file));
+  const u64 first = DIV_ROUND_UP((u64)offset, PAGE_SIZE);
+  const u64 end_byte = (u64)offset + bytes;
+  const u64 end = bytes == 0 || end_byte >= size ? DIV_ROUND_UP(size, PAGE_SIZE) : end_byte / PAGE_SIZE;
+
+  if (simclock_meets_disk(handle) && first < end) {
+    spend_warmth(handle, first, end - first);
+  }
+}
+
+// As in a process guest, it takes no disk time to start a program, or to map a library.
+static bool is_loading(const struct file* file, int handle, pgoff_t end) {
+  enum { PAGES_READ_FOR_A_HEADER = 4 };
+  const bool is_read = current->thread.arch.file_being_read == file && !current->in_execve;
+
+  return ((handle & SIMCLOCK_FILE_MAPS_FREELY) && !is_read) ||
+         ((handle & SIMCLOCK_FILE_IS_PROGRAM) && end <= PAGES_READ_FOR_A_HEADER);
+}
+
+// A direct read makes its own request.
+static size_t cold_bytes(const struct file* file, int handle, pgoff_t first, u64 count) {
+  if (!simclock_meets_disk(handle) || (file->f_flags & O_DIRECT) || is_loading(file, handle, first + count)) {
+    return 0;
+  }
+  return spend_warmth(handle, first, count) * PAGE_SIZE;
+}
+
+static void fill(struct folio* page, int handle) {
+  unsigned long long offset = folio_pos(page);
+
+  simclock_charge_reread(page);
+  folio_zero_segment(page, simclock_read_file(handle, &offset, folio_address(page), PAGE_SIZE), PAGE_SIZE);
+}
+
+int simclock_read_page(struct file* file, struct folio* page, int handle) {
+  const size_t cold = cold_bytes(file, handle, page->index, 1);
+  const int error = cold ? wait_for(ask_disk_for(cold)) : 0;
+
+  if (!error) {
+    fill(page, handle);
+  }
+  folio_end_read(page, !error);
+  return error;
+}
+
+// They have their bytes, and stay locked until the disk has answered.
+struct awaited_pages {
+  unsigned int count;
+  struct folio* pages[];
+};
+
+static void end_read_ahead(struct bio* request) {
+  struct awaited_pages* awaited = request->bi_private;
+
+  for (unsigned int each = 0; each < awaited->count; ++each) {
+    folio_end_read(awaited->pages[each], request->bi_status == BLK_STS_OK);
+  }
+  kfree(awaited);
+  bio_put(request);
+}
+
+void simclock_read_ahead(struct readahead_control* wanted, int handle) {
+  const size_t cold = cold_bytes(wanted->file, handle, readahead_index(wanted), readahead_count(wanted));
+  struct awaited_pages* awaited;
+  struct folio* page;
+  struct bio* request;
+
+  if (!cold) {
+    while ((page = readahead_folio(wanted))) {
+      fill(page, handle);
+      folio_end_read(page, true);
+    }
+    return;
+  }
+  awaited = kzalloc(struct_size(awaited, pages, readahead_count(wanted)), GFP_NOFS | __GFP_NOWARN);
+  if (!awaited) {
+    return;  // Each page is then read when it is needed.
+  }
+  while ((page = readahead_folio(wanted))) {
+    fill(page, handle);
+    awaited->pages[awaited->count++] = page;
+  }
+  request = ask_disk_for(cold);
+  request->bi_private = awaited;
+  request->bi_end_io = end_read_ahead;
+  submit_bio(request);
 }

@@ -1,8 +1,8 @@
 // SPDX-License-Identifier: GPL-2.0
 // Stands in for hostfs's calls to the host. The worker answers instead, with what it shows to process guests.
 #include <linux/fs.h>
-#include <linux/siphash.h>
 #include <linux/slab.h>
+#include <linux/unaligned.h>
 
 #define stat_file simclock_stat_file
 #define access_file simclock_access_file
@@ -16,12 +16,6 @@
 #include "../../../../fs/hostfs/hostfs.h"
 #include "board.h"
 
-static u64 number_for(const char* name) {
-  static const siphash_key_t key;
-
-  return siphash(name, strlen(name), &key) >> 16 | 1;
-}
-
 static const struct simclock_answer* ask_about(enum simclock_request_kind kind, const char* path, u64 position) {
   return simclock_ask(kind, position, path, strlen(path));
 }
@@ -34,7 +28,7 @@ int simclock_stat_file(const char* path, struct hostfs_stat* status, int unused)
   const struct hostfs_timespec time = {.tv_sec = told->modified};
   const u64 size = S_ISDIR(told->mode) ? PAGE_SIZE : told->size;
 
-  *status = (struct hostfs_stat){.ino = told->inode ?: number_for(path),
+  *status = (struct hostfs_stat){.ino = told->inode,
                                  .mode = told->mode,
                                  .nlink = told->links ?: 1,
                                  .uid = told->uid,
@@ -105,12 +99,12 @@ int simclock_list_folder(const char* path, struct dir_context* listing) {
     size = answer->size;
     memcpy(entries, answer->payload, size);
     for (at = 0; at < size; listing->pos++) {
-      const char* name = entries + at + 1;
+      const char* name = entries + at + sizeof(u64) + 1;
 
-      if (!dir_emit(listing, name, strlen(name), number_for(name), entries[at])) {
+      if (!dir_emit(listing, name, strlen(name), get_unaligned((u64*)(entries + at)), name[-1])) {
         break;
       }
-      at += strlen(name) + 2;
+      at = name + strlen(name) + 1 - entries;
     }
   } while (size > 0 && at == size);
   kfree(entries);

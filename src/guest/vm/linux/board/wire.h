@@ -44,9 +44,10 @@ enum simclock_request_kind {
   // For these the payload is a path. The reply's `time` is a negated errno if it failed.
   SIMCLOCK_FILE_STATUS,  // The reply's payload is a simclock_file_status.
   SIMCLOCK_FILE_LINK,    // The reply's payload is the target.
-  SIMCLOCK_FILE_LIST,    // Some entries from number `time` on: each a DT_ byte, a name and a zero. None at the end.
+  SIMCLOCK_FILE_LIST,    // Entries from number `time` on: each a 64-bit inode, a DT_ byte, a name and a zero.
   SIMCLOCK_FILE_OPEN,    // The reply's `time` is a handle, which needs no closing.
   SIMCLOCK_FILE_READ,    // The payload is a 32-bit handle instead. The reply has the most that fits from offset `time`.
+  SIMCLOCK_FILE_SPEND_WARMTH,  // The payload is a simclock_file_pages. It gives how many of them were named before.
 
   // For `time` bytes. The reply's `time` is when the disk answers, and its `free_until` when the queue will be empty.
   SIMCLOCK_DISK_TRANSFER,  // A write's payload is a simclock_sectors.
@@ -101,7 +102,19 @@ struct simclock_flip {
 };
 
 // Marks in a handle.
-enum { SIMCLOCK_FILE_IS_ON_DISK = 1 << 29, SIMCLOCK_FILE_BEGINS_COLD = 1 << 30 };
+enum {
+  SIMCLOCK_FILE_IS_PROGRAM = 1 << 27,
+  SIMCLOCK_FILE_MAPS_FREELY = 1 << 28,
+  SIMCLOCK_FILE_IS_ON_DISK = 1 << 29,
+  SIMCLOCK_FILE_BEGINS_COLD = 1 << 30,
+  SIMCLOCK_FILE_MARKS = 15 << 27,
+};
+
+struct simclock_file_pages {
+  __u64 handle;
+  __u64 first;
+  __u64 count;
+};
 
 struct simclock_file_status {
   __u64 mode;
@@ -109,7 +122,7 @@ struct simclock_file_status {
   __u64 modified;  // In seconds since 1970.
   __u64 uid, gid;
   __u64 links;  // 0 means 1.
-  __u64 inode;  // With 0, one follows from the path.
+  __u64 inode;  // Above all of ext4's.
 };
 
 // What the guest has used by a request's `now`, and how it stands while the clock makes its next move.
