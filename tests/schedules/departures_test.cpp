@@ -406,5 +406,28 @@ TEST(ChangedHosts, AnAddedOneThatTheClusterFileLeavesOutIsNeitherAwaitedNorUsed)
   });
 }
 
+TEST(Departures, AHostThatIsTakenBackWhileItAsksTheOthersIsDrainedAgain) {
+  for_each_seed(6, [](uint64_t) {
+    Schedule schedule(5, 5);
+    schedule.guests.intervals = 400;
+    schedule.guests.time_for_interval = 500ms;
+    schedule.run();
+    await_saving(schedule, 5);
+    const uint64_t disk = Audit::vote_of(*schedule.hosts[0]).disk;
+    Process& agent = *schedule.agents[0];
+    // It sleeps through its release, and then waits for a silent host in its canvass.
+    schedule.terminate(0);
+    ASSERT_TRUE(schedule.run_until_next<HostAnswer>());
+    schedule.pause(agent, 1h);
+    ASSERT_TRUE(schedule.run_until([&] { return schedule.ledger().releases(disk); }));
+    schedule.pause(*schedule.agents[4], 1h);
+    await_saving(schedule, 3);
+    schedule.pause(agent, 1ms);
+    ASSERT_TRUE(schedule.run_until([&] { return !agent.is_alive; }));
+    EXPECT_TRUE(schedule.is_drained[&agent]);
+    EXPECT_TRUE(schedule.ledger().releases(disk));
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

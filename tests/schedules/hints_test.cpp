@@ -106,5 +106,22 @@ TEST(Hints, CollectFollowsCopiesToHostsThatWereAddedSinceItsSurvey) {
   });
 }
 
+TEST(Hints, AreLeftInAFolderWhoseResumeFoundNoMajority) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.intervals = 400;
+    schedule.guests.time_for_interval = 600ms;
+    Machine& desk = detach(schedule).machine;
+    schedule.cut(desk, *schedule.hosts[1]);
+    schedule.cut(desk, *schedule.hosts[2]);
+    ASSERT_THAT(schedule.finish(schedule.resume(&desk)).reason, testing::HasSubstr("no majority"));
+    schedule.end_faults();
+    const HostId added = schedule.add_host();
+    schedule.run_for(500ms);
+    ASSERT_EQ(schedule.finish(add(schedule, added, &desk)).reason, "");
+    EXPECT_THAT(desk.disk.find(std::string(kResults) + "/hosts.json")->bytes, testing::HasSubstr("host3:7400"));
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

@@ -85,5 +85,35 @@ TEST(Collect, FindsTheSetupThatAResumeHasReplacedSinceItsSurvey) {
   });
 }
 
+TEST(ResultsDisk, ASyncThatFailsOnceTheHostsHaveEndedTheRunIsNotForgotten) {
+  for_each_seed(24, [](uint64_t seed) {
+    Schedule schedule(2, 2);
+    schedule.guests.intervals = 40;
+    schedule.guests.time_for_interval = 200ms;
+    schedule.settings.checkpoint_every = 100ms;
+    Command& run = schedule.run();
+    Disk& disk = run.machine.disk;
+    // A bookmark syncs guests' output straight after a new manifest is in place.
+    const auto manifest = [&] { return disk.find(std::string(kResults) + "/records/manifest.json"); };
+    for (uint64_t left = 2 + seed % 8; left > 0; --left) {
+      for (const Disk::File before = manifest(); manifest() == before && run.is_alive();) {
+        schedule.world.scheduler.wait(&disk.writes, schedule.world.scheduler.now + 1ms);
+      }
+    }
+    disk.added_sync_time = 30s;
+    disk.syncs_to_fail = 1;
+    schedule.run_until([&] { return schedule.ledger().outcome || !run.is_alive(); });
+    disk.added_sync_time = 0s;
+    const Command* last = &run;
+    if (schedule.finish(run).status != "completed") {
+      schedule.expect_completed(schedule.resume(&run.machine));
+      last = &schedule.commands.back();
+    }
+    disk.shows_only_synced = true;
+    Audit::check_results(run.machine, last->summary);
+    disk.shows_only_synced = false;
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

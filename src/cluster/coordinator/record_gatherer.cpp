@@ -435,10 +435,14 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
   }
 }
 
-Shown RecordGatherer::publish(const Ledger& ledger) {
+Shown RecordGatherer::publish(const Ledger& ledger) try {
   Shown shown = show(ledger);
   ledger.outcome || !shown.is_in_folder ? bookmarker_.remove() : advance_bookmarks(ledger);
   return shown;
+} catch (const std::system_error&) {
+  const std::scoped_lock lock(mutex_);
+  disk_failure_ = std::current_exception();
+  throw;
 }
 
 Shown RecordGatherer::show(const Ledger& ledger) {
@@ -515,6 +519,9 @@ Shown RecordGatherer::publish_all_that_is_whole() {
 void RecordGatherer::close() {
   const std::scoped_lock lock(mutex_);
   writer_.close();
+  if (disk_failure_) {
+    std::rethrow_exception(disk_failure_);
+  }
 }
 
 void RecordGatherer::add_unsaved_calls(GuestId guest, const std::vector<engine::TracedCall>& calls) {

@@ -170,6 +170,7 @@ class RecordGatherer {
   uint64_t least_free_bytes_ = 0;
   std::atomic<bool> has_dropped_records_ = false;
   records::EndingWatch endings_{scenario_.guests.size()};
+  std::exception_ptr disk_failure_;  // Linux tells of a failed sync only once, so the last one proves nothing after it.
 };
 
 }  // namespace simclock::cluster

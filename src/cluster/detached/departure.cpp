@@ -36,6 +36,7 @@ class Departure {
 
   void advance() try {
     Seat seat = agent_.seat_in(run_);
+    judged_at_ = seat.vote.version();
     has_lost_vote_ = !seat.vote.accepted && recall_lost_vote(seat.vote);
     if (!seat.is_at_work && is_free_by_own_disk(seat)) {
       return set_free();
@@ -56,6 +57,13 @@ class Departure {
                     "no coordinator has released this host");
   } catch (const std::exception& error) {
     wait_or_give_up(kTimeToBeCalled, error.what());
+  }
+
+  // A round may wait long for a silent host, and a coordinator may take this one back meanwhile.
+  void doubt_if_outdated() {
+    if (state_ == State::kFree && agent_.seat_in(run_).vote.version() != judged_at_) {
+      state_ = State::kBound;
+    }
   }
 
  private:
@@ -110,6 +118,7 @@ class Departure {
   std::string run_;
   State state_ = State::kBound;
   WallTime heard_at_ = WallClock::now();
+  Version judged_at_;  // Of this host's ledger.
   bool has_lost_vote_ = false;
   bool is_of_other_build_ = false;
   bool is_looked_after_ = false;
@@ -136,6 +145,9 @@ bool leave_every_run(Agent& agent, Caretakers& caretakers, std::atomic<uint64_t>
       }
     }
     in_parallel(open.size(), kCallsAtOnce, [&](size_t item, size_t) { open[item]->advance(); });
+    if (count(kBound) == 0) {
+      std::ranges::for_each(departures, [](auto& each) { each.second.doubt_if_outdated(); });
+    }
     if (count(kBound) == 0) {
       break;
     }

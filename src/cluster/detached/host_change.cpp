@@ -52,7 +52,7 @@ void leave_hints(const ResultsFolder& folder, const Site& site) {
   while (is_locked(folder.path()) && !lists_them() && WallClock::now() < limit) {
     std::this_thread::sleep_for(kAskEvery);
   }
-  if (!folder.summary().value_or(Summary{}).detached || is_locked(folder.path())) {
+  if (is_locked(folder.path())) {
     return;
   }
   std::vector<HostEntry> entries = folder.hosts();
@@ -115,7 +115,8 @@ std::string change_hosts(const fs::path& results, const fs::path& cluster_file, 
     const WallTime asked = WallClock::now();
     const HostAnswer answer = ask_any(site.address_book(), positions, request);
     if (answer.kind == HostAnswer::Kind::kDone) {
-      if (first.detached) {
+      // A folder whose `resume` has failed, or was taken over, is not marked as detached.
+      if (first.detached || (!first.cluster_file.empty() && !is_locked(folder.path()))) {
         canvass_run(site, {});
         leave_hints(folder, site);
       }
