@@ -1,5 +1,7 @@
 #include "base/secrets.h"
 
+#include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -9,6 +11,9 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/error.h"
+#include "base/file_descriptor.h"
+#include "base/on_exit.h"
 #include "base/packed_streams.h"
 
 namespace simclock {
@@ -168,7 +173,15 @@ bool holds_key(std::string_view bytes) {
   return finder.has_found();
 }
 
-bool has_key_packed_anywhere(std::string_view file) {
+bool has_key_packed_anywhere(const std::filesystem::path& path, uint64_t start) {
+  const size_t size = std::filesystem::file_size(path);
+  void* bytes = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, FileDescriptor::open(path, O_RDONLY).get(), 0);
+  if (bytes == MAP_FAILED) {
+    throw_errno("cannot read " + path.string());
+  }
+  const OnExit unmap([&] { munmap(bytes, size); });
+  const std::string_view file = std::string_view(static_cast<const char*>(bytes), size).substr(start);
+
   // A few kilobytes can unpack to terabytes.
   constexpr size_t kMostGrowth = 1000;
   size_t allowance = (size_t{1} << 30) + kMostGrowth * file.size();

@@ -3,6 +3,7 @@
 // What an agent keeps from guests. It is known by its contents and not by its path, so every copy is kept from them
 // too, and all the agents of a machine give the same answers.
 
+#include <filesystem>
 #include <functional>
 #include <optional>
 #include <string>
@@ -36,8 +37,8 @@ class KeyFinder {
 };
 
 [[nodiscard]] bool holds_key(std::string_view bytes);
-// Unpacks all of an archive, which is too slow for every worker to do.
-[[nodiscard]] bool has_key_packed_anywhere(std::string_view file);
+// Unpacks all of the archive that fills a file from `start` on, which is too slow for every worker to do.
+[[nodiscard]] bool has_key_packed_anywhere(const std::filesystem::path& path, uint64_t start = 0);
 
 // The folder of an agent's runs has this name, and lies beside a file with the second.
 inline constexpr std::string_view kRunsFolder = "runs";

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -11,7 +10,6 @@
 #include "base/disk_wait.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
-#include "base/on_exit.h"
 #include "base/parallel.h"
 #include "base/secrets.h"
 #include "base/stream_hash.h"
@@ -33,16 +31,6 @@ constexpr size_t kLoaderCacheStep = 1 << 20;
 constexpr uint64_t kLargestInSetup = 256 << 10;
 constexpr uint64_t kMostBytesInSetup = 4 << 20;
 constexpr size_t kReadersAtOnce = 8;
-
-bool has_key_packed_in(const fs::path& archive) {
-  const size_t size = fs::file_size(archive);
-  void* bytes = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, FileDescriptor::open(archive, O_RDONLY).get(), 0);
-  if (bytes == MAP_FAILED) {
-    throw_errno("cannot read " + archive.string());
-  }
-  const OnExit unmap([&] { munmap(bytes, size); });
-  return has_key_packed_anywhere({static_cast<const char*>(bytes), size});
-}
 
 BundleEntry pack(const scenario::BundledFile& file, bool in_setup) {
   const fs::file_status status = fs::symlink_status(file.source);
@@ -73,7 +61,8 @@ BundleEntry pack(const scenario::BundledFile& file, bool in_setup) {
     });
     entry.sent_as = summer.finish(size);
   }
-  if (finder.has_found() || (finder.is_of_archive() && !fs::is_symlink(status) && has_key_packed_in(file.source))) {
+  if (finder.has_found() ||
+      (finder.is_of_archive() && !fs::is_symlink(status) && has_key_packed_anywhere(file.source))) {
     throw InputError(fmt::format(
         "{} holds the cluster's key, which would reach the guests and the results; move it out of the scenario's files",
         file.source));

@@ -13,6 +13,7 @@ import zlib
 
 import pytest
 
+from support import images
 from support.local_cluster import start_cluster
 from support.open_bugs import open_bug, output_of
 
@@ -101,6 +102,24 @@ def test_a_key_is_known_in_a_late_member_of_a_large_archive(simclock):
         return file.getvalue()
 
     assert is_refused(simclock, zipped(KEY + "\n")) and not is_refused(simclock, zipped(KEY[:-1] + "\n"))
+
+
+@pytest.mark.parametrize(
+    "pack",
+    [gzip.compress, lambda contents: tarred(contents[: 9 << 20] + gzip.compress(contents[-999:]))],
+    ids=["gzip", "tar"],
+)
+def test_a_key_is_known_deep_in_an_archive_of_an_image(simclock, pack):
+    def run_with(key, status):
+        image = images.busybox_image(
+            simclock,
+            images.file("small", "first"),
+            images.file("backup", pack(bytes(17 << 20) + f"{key}\n".encode() * 9)),
+        )
+        return simclock.run(alone(image=image, run=["sh", "-c", "cat /backup >/dev/null"]), status)
+
+    assert "holds a cluster's key" in run_with(KEY, 2).said
+    run_with(KEY[:-1], 0)
 
 
 @open_bug("a worker unpacks only the start of an archive")
