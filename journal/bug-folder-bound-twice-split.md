@@ -11,5 +11,4 @@ refused.
 
 **Test:** `test_what_a_service_mounts_twice_is_one_thing`, where a VM's Linux is the referee for a process guest.
 
-**Failed tries and cost:** none tried. If a further mount lies inside either place they cannot be one. That is refused if both can be written, and is
-two copies with a warning if only one can.
+**Failed tries and cost:** none tried. If a further mount lies inside either place they cannot be one. That is [refused if either can be written](bug-a-read-only-second-place-missed-writes.md).

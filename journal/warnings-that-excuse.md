@@ -11,6 +11,7 @@ on the defaults, can a user get status 0 with a result that is wrong, lost or le
 | A study's short runs "may leave results that look whole and are not" | [They sync](bug-a-studys-run-completed-before-its-sync.md) |
 | Compose's `blkio_config` and `umask` "have no effect" | [Refused by name](bug-compose-ignored-a-disks-limits.md) |
 | Compose: all services reach each other; `ulimits`, `pids_limit`, `cap_drop` and `stdin_open` have no effect | [They take effect](bug-compose-keys-that-bound-a-service-did-nothing.md) |
+| Compose: two mounts "are two copies" | [Refused by name](bug-a-read-only-second-place-missed-writes.md) |
 | A VM's files could not be read back | The run fails, since 0.10.0. |
 | `isolate` keeps a guest's wild stores from others | The fence does that for all guests. |
 
@@ -21,7 +22,7 @@ Each is named before the run. To do it rightly needs a new feature, and to refus
 | Warning | What can differ |
 | --- | --- |
 | Compose: `tty`, `dns`, a tmpfs's `noexec` and the like have no effect | A program is not stopped by a limit that it would have met, or sees other settings. |
-| Compose: services "each have their own copy" of a file; two mounts "are two copies" | One does not see what is written to the other. The second is a known issue. |
+| Compose: services "each have their own copy" of a file | One does not see what is written to the other. |
 | Compose: an archive "does not show this digest" | `docker save` drops it, so the name alone chooses the image. |
 | Shadow: `bootstrap_end_time` and `experimental` are ignored | Links have their loss and bandwidth from the start. |
 | A directed graph's links "carry packets in both directions" | Only where the graph has no other way back. Otherwise it is refused. |

@@ -204,7 +204,7 @@ std::optional<fs::path> other_place_of(const Mount& mount, const std::vector<con
 }
 
 // What a service mounts twice is one file or folder, so a write in one place shows in the other.
-void join_mounts_of_one_thing(Service& service, KeyRules& rules) {
+void join_mounts_of_one_thing(Service& service) {
   const auto is_in_its_place = [&](const Mount& mount) {
     return std::ranges::any_of(service.mounts, [&](const Mount& outer) {
       return &outer != &mount && other_place_of(mount, {&outer}, service) == mount.target;
@@ -234,14 +234,10 @@ void join_mounts_of_one_thing(Service& service, KeyRules& rules) {
     } else if (std::ranges::none_of(targets_of(service), lies_in_one)) {
       mount.contents = {text_node(mount.written, "same_as", *place)};
     } else {
-      const std::string why =
-          fmt::format("{} and {} are one folder, but a further mount lies in one of them, so here they ",
-                      place->string(), mount.target);
-      if (writers > 1) {
-        mount.written.fail(why + "would be two copies; leave a mount out, or make one of the two read-only (:ro)");
-      }
-      rules.warn(mount.written, why + "are two copies, and what is written to one does not show in the other");
-      earlier.push_back(&mount);
+      mount.written.fail(
+          fmt::format("{} and {} are one folder, but a further mount lies in one of them, so here they would be two "
+                      "copies; leave a mount out, or make both read-only (:ro)",
+                      place->string(), mount.target));
     }
   }
 }
@@ -289,7 +285,7 @@ void plan_mounts(std::span<Service> services, KeyRules& rules) {
         take_copy(mount, service);
       }
     }
-    join_mounts_of_one_thing(service, rules);
+    join_mounts_of_one_thing(service);
     name_results(service);
     DocumentNode mounts = map_node(service.field, "mounts");
     std::ranges::transform(service.mounts, std::back_inserter(mounts.children), in_our_keys);

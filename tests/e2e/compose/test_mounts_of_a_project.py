@@ -3,7 +3,6 @@
 import pytest
 
 from support.images import file, folder, hard_link, link
-from support.open_bugs import on_the_way, open_bug
 from support.projects import COMPLETED, add_files, add_image, both_kinds, project, service, words_of
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -82,24 +81,18 @@ def test_such_a_project_runs_alike_from_its_saved_scenario_and_through_a_crash(s
     simclock.check_crash_changes_nothing(scenario, run, images="images")
 
 
-def test_two_places_that_cannot_be_one_are_refused_if_both_are_written(simclock):
+def test_two_places_that_cannot_be_one_are_refused_if_either_is_written(simclock):
     add_image(simclock, "box")
-    add_files(simclock, {"src/f": ""})
-    for mode, status in {"rw": 2, "ro": 0}.items():
-        scenario = project({"s": service("true", "./src:/app", "/app/modules", f"./src:/again:{mode}")})
-        said = simclock("check", simclock.scenario_file(scenario), images="images", status=status).stderr
+    add_files(simclock, {"src/f": "old\n", "src/modules/m": ""})
+
+    def scenario(first, second):
+        mounts = f"./src:/app:{first}", "/app/modules", f"./src:/again:{second}"
+        return project({"s": service("cat /app/f /again/f; ls /again/modules; ls /app/modules", *mounts)})
+
+    for modes in ("rw", "rw"), ("rw", "ro"), ("ro", "rw"):
+        said = simclock("check", simclock.scenario_file(scenario(*modes)), images="images", status=2).stderr
         assert "/app and /again are one folder, but a further mount lies in one of them" in said
-
-
-@open_bug("a folder that is bound twice is two copies if a further mount lies inside one of its places")
-def test_a_read_only_second_place_shows_writes_beside_a_further_mount(simclock):
-    with on_the_way():
-        add_image(simclock, "box")
-        add_files(simclock, {"src/f": "old\n"})
-        one = service("echo new >/app/f; cat /again/f", "./src:/app", "/app/modules", "./src:/again:ro")
-        said = words_of(simclock, project({"s": one}))["s"]
-        assert said in (["old"], ["new"])
-    assert said == ["new"]
+    assert words_of(simclock, scenario("ro", "ro"))["s"] == ["old", "old", "m"]
 
 
 @both_kinds

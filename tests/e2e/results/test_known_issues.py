@@ -44,7 +44,6 @@ TESTS_OF = {
         "a_transfer_on_which_the_rounding_of_a_cube_root_decides",
     ],
     "Compose": [
-        "a_read_only_second_place_shows_writes_beside_a_further_mount",
         "a_service_with_tty_writes_to_a_terminal",
     ],
     "Unheard clients": [
