@@ -48,8 +48,7 @@ SyscallResult sys_ftruncate(Thread& thread, int fd, int64_t size) {
   return open != nullptr && open->open_for_writing() ? resize(thread, open->file(), size) : Errno{EINVAL};
 }
 
-SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, int64_t length) {
-  File& any = *TRY(thread.file(fd));
+Status check_allocation(Thread& thread, File& any, int mode, int64_t offset, int64_t length) {
   if (offset < 0 || length <= 0) {
     return Errno{EINVAL};
   }
@@ -63,53 +62,76 @@ SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, in
   if (!any.open_for_writing()) {
     return Errno{EBADF};
   }
-  auto* file = dynamic_cast<RegularFile*>(any.node());
-  if (file == nullptr) {
+  if (dynamic_cast<RegularFile*>(any.node()) == nullptr) {
     return Errno{is_fifo(any) ? ESPIPE : ENODEV};
   }
+  return static_cast<uint64_t>(offset) + length > RegularFile::kLargestSize ? Errno{EFBIG} : Status{};
+}
+
+Status allocate(Thread& thread, RegularFile& file, int mode, int64_t offset, int64_t length) {
+  const int action = mode & ~FALLOC_FL_KEEP_SIZE;
   const uint64_t end = static_cast<uint64_t>(offset) + length;
-  if (end > RegularFile::kLargestSize) {
-    return Errno{EFBIG};
-  }
-  if (waits_for_turn(thread, file)) {
-    return thread.block(OnSignal::kIgnore);
-  }
   const bool reserves = (mode & FALLOC_FL_PUNCH_HOLE) == 0;
   // Whatever can refuse it comes before any change. In memory, Linux also counts room past the end as growth.
-  const bool is_in_memory = file->mount() != Mount::kDisk;
+  const bool is_in_memory = file.mount() != Mount::kDisk;
   if (is_in_memory && action == FALLOC_FL_ZERO_RANGE) {
     return Errno{EOPNOTSUPP};
   }
-  const bool grows = (mode & FALLOC_FL_KEEP_SIZE) == 0 && end > file->size();
-  if (grows || (is_in_memory && reserves && end > file->size())) {
+  const bool grows = (mode & FALLOC_FL_KEEP_SIZE) == 0 && end > file.size();
+  if (grows || (is_in_memory && reserves && end > file.size())) {
     TRY(check_size_limit(thread, end));
-    if ((file->seals & F_SEAL_GROW) != 0) {
+    if ((file.seals & F_SEAL_GROW) != 0) {
       return Errno{EPERM};
     }
   }
-  if (reserves && file->room_for(offset, length) < static_cast<uint64_t>(length)) {
+  if (reserves && file.room_for(offset, length) < static_cast<uint64_t>(length)) {
     return Errno{ENOSPC};
   }
-  if (!reserves && !is_in_memory && std::cmp_greater_equal(offset, file->size())) {
-    return 0;  // ext4 makes no hole there, even in room that is reserved.
+  if (!reserves && !is_in_memory && std::cmp_greater_equal(offset, file.size())) {
+    return {};  // ext4 makes no hole there, even in room that is reserved.
   }
-  if (!reserves && !is_in_memory && end > file->size()) {
-    length = static_cast<int64_t>(std::max(end, machine::page_ceil(file->size()))) - offset;  // It takes the last page.
+  if (!reserves && !is_in_memory && end > file.size()) {
+    length = static_cast<int64_t>(std::max(end, machine::page_ceil(file.size()))) - offset;  // It takes the last page.
   }
   if (action != 0) {
-    TRY(file->fill_with_zeros(offset, length, reserves ? UndoLog::Kind::kWipe : UndoLog::Kind::kHole));
+    TRY(file.fill_with_zeros(offset, length, reserves ? UndoLog::Kind::kWipe : UndoLog::Kind::kHole));
   }
   if (grows) {
-    TRY(file->resize(end));
+    TRY(file.resize(end));
   }
   if (reserves) {
-    file->reserve(offset, length);
+    file.reserve(offset, length);
   }
-  file->drop_set_id_bits(thread.process().credentials);
-  return 0;
+  file.drop_set_id_bits(thread.process().credentials);
+  return {};
 }
 
 SyscallResult zero_unless(bool waits, Thread& thread) { return waits ? block_or_fail(thread) : SyscallResult(0); }
+
+// Of a file that was opened to sync its writes. ext4 does not commit a hole, or zeros that are all whole blocks.
+bool is_committed_at_once(int mode, int64_t offset, int64_t length) {
+  const int action = mode & ~FALLOC_FL_KEEP_SIZE;
+  return action == 0 || (action == FALLOC_FL_ZERO_RANGE && (offset | length) % Pages::kBytesEach != 0);
+}
+
+SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, int64_t length) {
+  if (thread.call.stage == kStored) {
+    return zero_unless(still_waits_for_disk(thread), thread);
+  }
+  File& file = *TRY(thread.file(fd));
+  TRY(check_allocation(thread, file, mode, offset, length));
+  auto& regular = static_cast<RegularFile&>(*file.node());
+  if (waits_for_turn(thread, &regular)) {
+    return thread.block(OnSignal::kIgnore);
+  }
+  TRY(allocate(thread, regular, mode, offset, length));
+  if ((file.status_flags & O_DSYNC) == 0 || on_disk(file) == nullptr || !is_committed_at_once(mode, offset, length)) {
+    return 0;
+  }
+  // Like a folder's sync, it commits the journal and writes none of the file's pages.
+  GuestDiskWait commit = GuestDiskWait::for_sync(*regular.volume().root(), nullptr, GuestDiskWait::Synced::kAll);
+  return zero_unless(waits_for_disk(thread, std::move(commit), kStored), thread);
+}
 
 template <GuestDiskWait::Synced kWhat>
 SyscallResult sys_fsync(Thread& thread, int fd) {
