@@ -35,10 +35,29 @@ struct StageNote {
   static std::optional<StageNote> parse(std::string_view note);
 };
 
-// That the guest has answered another as a server does, for the first time. Releases up to 0.11.0 did not note it.
+// What else shows which part one plays, and whether it could play it to the end.
+struct DeedNote {
+  enum class Deed : uint8_t {
+    kHalts,     // At an event's SIGSTOP.
+    kGoesOn,    // At an event's SIGCONT.
+    kDetaches,  // It has finished, but something that descends from it lives. It finishes again when all that ends.
+    kListens,   // The object is a TCP port that other guests can reach.
+    kServes,    // The guest has answered another from that port. The process is unknown.
+    kWrites,    // The object is a file's path.
+  };
+  Deed deed = Deed::kHalts;
+  uint32_t process = kUnknownProcess;
+  std::string_view object{};
+
+  [[nodiscard]] std::string text() const;
+  static std::optional<DeedNote> parse(std::string_view note);
+};
+
+// It comes before any process starts. Releases up to 0.12.0 noted no deeds.
+inline constexpr std::string_view kDeedsFollowNote = "deeds follow";
+// In 0.12.0, that the guest has answered another from any port.
 inline constexpr std::string_view kServingNote = "serving";
-// Nor these. The first comes before any process starts, and shows that the others would be there.
-inline constexpr std::string_view kNotYetServingNote = "not serving yet";
+// Release 0.12.0 has these for SIGSTOP and SIGCONT too.
 inline constexpr std::string_view kPauseNote = "pause begins";
 inline constexpr std::string_view kResumeNote = "pause ends";
 

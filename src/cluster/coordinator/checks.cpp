@@ -30,9 +30,7 @@ class Judge {
       : summary_(summary), scenario_(scenario), run_(results), witnesses_(run_, scenario) {}
 
   // Without the hosts' outcome, nothing says whose last line is whole.
-  [[nodiscard]] bool could_judge_again() const {
-    return summary_.finished_guests && !witnesses_.lack_notes_of_serving();
-  }
+  [[nodiscard]] bool could_judge_again() const { return summary_.finished_guests && !witnesses_.lack_notes_of_deeds(); }
 
   Summary::Check make(const scenario::Check& check) {
     switch (check.kind) {
@@ -147,8 +145,8 @@ class Judge {
 
   [[nodiscard]] records::Heard all_that_left_anything() const {
     records::Heard heard = witnesses_.all_that_printed();
-    for (const GuestId guest : guests_with_own_files(scenario_, run_.folder)) {
-      heard[guest][events::kUnknownProcess] = kNever;
+    for (const auto& [guest, process] : processes_with_own_files(scenario_, run_.folder, witnesses_)) {
+      heard[guest][process] = kNever;
     }
     return heard;
   }

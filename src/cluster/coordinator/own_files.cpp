@@ -46,7 +46,9 @@ class Provenance {
     }
   }
 
-  bool has_own_file(const Guest& guest) {
+  // By their paths in the guest.
+  std::set<fs::path> own_files(const Guest& guest) {
+    std::set<fs::path> paths;
     const auto folders = kept_folders(guest, results_);
     std::error_code absent;
     for (fs::recursive_directory_iterator entry(folders.back().second, absent), end; entry != end;
@@ -59,10 +61,10 @@ class Provenance {
       const fs::path path = scenario::first_place_of(guest, rebased(*entry, folder->second, folder->first));
       if (!is_written_by_simclock(entry->path().lexically_relative(folders.back().second), path) &&
           !may_be_given(guest, path, entry->file_size(absent)) && !may_be_copied(guest, path)) {
-        return true;
+        paths.insert(path);
       }
     }
-    return false;
+    return paths;
   }
 
  private:
@@ -133,15 +135,28 @@ class Provenance {
 
 }  // namespace
 
-std::vector<GuestId> guests_with_own_files(const scenario::Scenario& scenario, const fs::path& results) {
+std::vector<std::pair<GuestId, uint32_t>> processes_with_own_files(const scenario::Scenario& scenario,
+                                                                   const fs::path& results,
+                                                                   const records::Witnesses& witnesses) {
   Provenance provenance(scenario, results);
-  std::vector<GuestId> guests;
-  for (GuestId guest = 0; guest < scenario.guests.size(); ++guest) {
-    if (provenance.has_own_file(scenario.guests[guest])) {
-      guests.push_back(guest);
+  std::vector<std::pair<GuestId, uint32_t>> processes;
+  for (GuestId id = 0; id < scenario.guests.size(); ++id) {
+    const Guest& guest = scenario.guests[id];
+    const std::set<fs::path> files = provenance.own_files(guest);
+    if (files.empty()) {
+      continue;
+    }
+    const auto writings =
+        witnesses.writings_of(id).value_or(records::Witnesses::Writings{{events::kUnknownProcess, {}}});
+    const auto is_kept = [&](const std::string& path) { return files.contains(scenario::first_place_of(guest, path)); };
+    for (const auto& [process, paths] : writings) {
+      // The only writer has written them all, whatever they were called then.
+      if (writings.size() == 1 || std::ranges::any_of(paths, is_kept)) {
+        processes.emplace_back(id, process);
+      }
     }
   }
-  return guests;
+  return processes;
 }
 
 }  // namespace simclock::cluster

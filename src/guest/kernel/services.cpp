@@ -6,6 +6,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/hash.h"
 #include "guest/caught_signals.h"
 #include "guest/kernel/expectations.h"
 #include "guest/kernel/signals/signals.h"
@@ -14,6 +15,7 @@
 namespace simclock::kernel {
 namespace {
 
+using Deed = events::DeedNote::Deed;
 using EventKind = scenario::GuestEvent::Kind;
 using events::Outcome;
 using Role = scenario::Process::Role;
@@ -24,6 +26,8 @@ using Stage = events::StageNote::Stage;
 constexpr Duration kStartJitter = 100us;
 // No run waits for a server, so one may end while that is still obeying its `stop`. This is Docker's grace.
 constexpr Duration kTimeToLeave = 10s;
+// A store may make millions of files, and a check needs to know of only one.
+constexpr size_t kMostObjectsOfADeed = 1000;
 // A program brings these on itself, so a death by one needs no event to explain it.
 constexpr std::array kOwnSignals{SIGABRT, SIGSEGV, SIGBUS,  SIGFPE,    SIGILL,  SIGTRAP, SIGSYS,
                                  SIGPIPE, SIGALRM, SIGPROF, SIGVTALRM, SIGXCPU, SIGXFSZ, SIGIO};
@@ -42,6 +46,12 @@ std::optional<size_t> process_with(Role role, const scenario::Guest& spec) {
 
 bool must_leave_at_its_stop(const scenario::Process& spec) {
   return spec.expect.kind == scenario::Expectation::Kind::kRunning && spec.expect.excused_by_stop;
+}
+
+// A run that goes on from this one's state may add checks.
+bool may_be_checked() {
+  const scenario::Scenario& scenario = guest::world().scenario();
+  return !scenario.checks.empty() || scenario.may_branch;
 }
 
 // Cues may fall in any order, and a clock never goes back.
@@ -204,7 +214,8 @@ bool Services::signal_all(int signal) {
       services_[process].signals_sent[signal] = kNever;
       if (signal == SIGSTOP || (signal == SIGCONT && services_[process].is_halted)) {
         services_[process].is_halted = signal == SIGSTOP;
-        note_for_checks(signal == SIGSTOP ? events::kPauseNote : events::kResumeNote);
+        note_for_checks(
+            events::DeedNote{signal == SIGSTOP ? Deed::kHalts : Deed::kGoesOn, static_cast<uint32_t>(process)}.text());
       }
       has_hit |= !services_[process].is_crashed;
       init_.signal(process, signal);
@@ -217,6 +228,7 @@ void Services::on_signal_caught(size_t process, int signal) {
   const auto sent = services_[process].signals_sent.find(signal);
   if (sent != services_[process].signals_sent.end() && std::ranges::count(kRequestsToLeave, signal) == 0) {
     sent->second = time_awake() + guest::kTimeToDieOfASignal;
+    services_[process].first_caught.try_emplace(signal, time_awake());
   }
 }
 
@@ -245,7 +257,7 @@ bool Services::crash(bool keeps_down) {
       service.is_kept_down |= keeps_down;
       service.is_recalled = false;
     }
-    if (is_run(process) && !service.runs && keeps_down) {
+    if (std::exchange(service.is_detached, false) || (is_run(process) && !service.runs && keeps_down)) {
       note_stage(process, Stage::kCut);
     }
     if (is_due && keeps_down) {
@@ -340,7 +352,7 @@ void Services::start(size_t process) {
     give(Sign::kStarted);
   }
   if (!std::exchange(has_started_any_, true)) {
-    note_for_checks(events::kNotYetServingNote);
+    note_for_checks(events::kDeedsFollowNote);
   }
   if (process != check_ && !spec_of(process).is_carrier()) {
     note_stage(process, Stage::kBegun);
@@ -389,9 +401,19 @@ bool Services::is_excused(const Service& service, int status) const {
          (status == 0 ? std::ranges::any_of(kRequestsToLeave, was_sent) : was_sent(fatal_signal(status)));
 }
 
-// A run that goes on from this one's state may add checks.
+// Any signal that it has not yet survived may have told it to leave. So may one that is new to it, even if it has
+// slept.
+bool Services::may_be_leaving(const Service& service) const {
+  return std::ranges::any_of(
+             service.signals_sent,
+             [this](const auto& sent) { return sent.second != kNever && time_awake() <= sent.second; }) ||
+         std::ranges::any_of(service.first_caught, [this](const auto& caught) {
+           return time_awake() <= caught.second + guest::kTimeToDieOfASignal;
+         });
+}
+
 void Services::note_for_checks(std::string_view text) {
-  if (const scenario::Scenario& scenario = guest::world().scenario(); !scenario.checks.empty() || scenario.may_branch) {
+  if (may_be_checked()) {
     init_.note(text);
   }
 }
@@ -400,18 +422,25 @@ void Services::note_stage(size_t process, Stage stage) {
   note_for_checks(events::StageNote{static_cast<uint32_t>(process), stage}.text());
 }
 
+void Services::note_deed_once(const events::DeedNote& deed) {
+  std::set<uint64_t>& noted = noted_objects_[{deed.deed, deed.process}];
+  if (may_be_checked() && noted.size() < kMostObjectsOfADeed && noted.insert(hash64(as_view(deed.object))).second) {
+    init_.note(deed.text());
+  }
+}
+
 void Services::note_exit(size_t process, int status, bool is_own_doing) {
   const scenario::Process& spec = spec_of(process);
   const bool is_as_expected = spec.expect.awaited() ? meets_expectation(spec, status, false) : status == 0;
   const bool had_no_time =
       services_[process].was_held_at_stop || services_[process].started_at >= spec.stop.value_or(kNever);
-  // Any signal that it has not yet survived may have told it to leave.
-  const bool was_sent_away =
-      status == 0 && std::ranges::any_of(services_[process].signals_sent, [this](const auto& sent) {
-        return sent.second != kNever && time_awake() <= sent.second;
-      });
+  const bool was_sent_away = status == 0 && may_be_leaving(services_[process]);
   if (is_as_expected && (is_own_doing || status != 0) && !had_no_time && !was_sent_away) {
     note_stage(process, Stage::kFinished);
+    if (is_run(process) && !init_.spec().container && init_.has_family(process)) {
+      services_[process].is_detached = true;
+      note_for_checks(events::DeedNote{Deed::kDetaches, static_cast<uint32_t>(process)}.text());
+    }
   } else if (!is_own_doing || had_no_time || was_sent_away) {
     note_stage(process, Stage::kCut);
   } else if (services_[process].told_to_stop && fatal_signal(status) == spec.stop_signal) {
@@ -455,6 +484,15 @@ void Services::on_exit(size_t process, int status) {
     }
   }
   review();
+}
+
+void Services::on_orphans_end() {
+  for (size_t process = 0; process < services_.size(); ++process) {
+    if (services_[process].is_detached && !init_.has_family(process)) {
+      services_[process].is_detached = false;
+      note_stage(process, Stage::kFinished);
+    }
+  }
 }
 
 void Services::on_last_exit(size_t process) {
@@ -551,10 +589,19 @@ void Services::on_listening(uint16_t port) {
   }
 }
 
-void Services::on_serving() {
-  if (!has_served_ && !(giver_ && services_[*giver_].runs)) {
-    has_served_ = true;
-    note_for_checks(events::kServingNote);
+void Services::on_new_listener(size_t process, uint16_t port) {
+  note_deed_once({Deed::kListens, static_cast<uint32_t>(process), std::to_string(port)});
+}
+
+void Services::on_serving(uint16_t port) {
+  if (!(giver_ && services_[*giver_].runs) && served_ports_.insert(port).second) {
+    note_deed_once({.deed = Deed::kServes, .object = std::to_string(port)});
+  }
+}
+
+void Services::on_first_write(size_t process, std::string_view path) {
+  if (!spec_of(process).is_carrier()) {
+    note_deed_once({Deed::kWrites, static_cast<uint32_t>(process), path});
   }
 }
 

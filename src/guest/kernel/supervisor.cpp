@@ -237,7 +237,8 @@ void Supervisor::kill_all() {
 }
 
 bool Supervisor::has_family(size_t process) const {
-  return std::ranges::any_of(kernel_.processes().all(), [&](const Process* each) { return each->origin == process; });
+  return std::ranges::any_of(kernel_.processes().all(),
+                             [&](const Process* each) { return each->origin == process && !each->zombie(); });
 }
 
 void Supervisor::on_signal_spent(int pid, int signal) {
@@ -250,7 +251,14 @@ void Supervisor::on_child_exit(int pid, int status) {
   if (const auto ended = running_.extract(pid)) {
     services_.on_exit(ended.mapped(), status);
     plan();
+  } else if (powered_) {
+    services_.on_orphans_end();
   }
+}
+
+void Supervisor::on_listening(const Process& process, uint16_t port) {
+  services_.on_new_listener(process.origin, port);
+  services_.on_listening(port);
 }
 
 bool Supervisor::may_interrupt() const {

@@ -27,17 +27,20 @@ namespace simclock::vm {
 namespace {
 
 // A SYN-ACK, or a datagram from a port that is not ephemeral.
-bool is_of_a_server(ByteView bytes) {
+std::optional<uint16_t> serving_port_of(ByteView bytes) {
   const auto packet = kernel::parse_ip_packet(bytes);
   if (!packet || packet->header.fragment_offset != 0) {
-    return false;
+    return std::nullopt;
   }
   if (packet->header.protocol == IPPROTO_TCP && packet->payload.size() >= sizeof(tcphdr)) {
     const auto header = load<tcphdr>(packet->payload.data());
-    return header.syn != 0 && header.ack != 0;
+    return header.syn != 0 && header.ack != 0 ? std::optional(ntohs(header.source)) : std::nullopt;
   }
-  return packet->header.protocol == IPPROTO_UDP && packet->payload.size() >= sizeof(udphdr) &&
-         ntohs(load<udphdr>(packet->payload.data()).source) < kernel::kFirstEphemeralPort;
+  if (packet->header.protocol == IPPROTO_UDP && packet->payload.size() >= sizeof(udphdr)) {
+    const uint16_t port = ntohs(load<udphdr>(packet->payload.data()).source);
+    return port < kernel::kFirstEphemeralPort ? std::optional(port) : std::nullopt;
+  }
+  return std::nullopt;
 }
 
 using guest::OutputStream;
@@ -469,8 +472,8 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   void on_packet(Instant sent, Instant departed, ByteView packet) override {
     progress_.digest = hash64(packet, progress_.digest + to_ns(sent));
     sink_->transmit(sent, departed, packet);
-    if (is_of_a_server(packet)) {
-      services_.on_serving();
+    if (const auto port = serving_port_of(packet)) {
+      services_.on_serving(*port);
     }
   }
 
@@ -487,7 +490,24 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     output_.on_writer(at, writer, family == families_.end() ? events::kUnknownProcess : family->second);
   }
 
-  void on_family_ended(int pid) override { families_.erase(pid); }
+  void on_family_ended(int pid) override {
+    families_.erase(pid);
+    if (board_ && !board_->is_unseen()) {
+      services_.on_orphans_end();
+    }
+  }
+
+  void on_new_listener(int pid, uint16_t port) override {
+    if (const auto family = families_.find(pid); family != families_.end() && !board_->is_unseen()) {
+      services_.on_new_listener(family->second, port);
+    }
+  }
+
+  void on_first_write(int pid, std::string_view path) override {
+    if (const auto family = families_.find(pid); family != families_.end() && !board_->is_unseen()) {
+      services_.on_first_write(family->second, path);
+    }
+  }
 
   void on_signal_spent(int pid, int signal) override {
     if (const auto family = families_.find(pid); family != families_.end()) {

@@ -59,6 +59,31 @@ Job job_of(const scenario::Guest& guest, uint32_t process) {
   return event == guest.events.end() ? Job{guest.group, process} : Job{"", event->occurrence};
 }
 
+// Whether a write looks like that of a buffer which had no room for more.
+bool is_of_a_full_buffer(std::string_view text) {
+  // A prompt or a line of progress is shorter than any C library's buffer.
+  constexpr size_t kSmallestBuffer = 1024;
+  constexpr size_t kUsualBuffer = 4096;
+  constexpr size_t kPythonsBuffer = 8192;
+  if (text.size() < kSmallestBuffer) {
+    return false;
+  }
+  // Only musl writes less than the usual, at odd sizes, and then has the end of an earlier line in its buffer.
+  if (text.back() != '\n') {
+    return text.size() % kSmallestBuffer == 0 || text.size() > kUsualBuffer ||
+           text.find('\n') != std::string_view::npos;
+  }
+  // Python writes whole lines, so it misses its buffer's size by less than one of them.
+  size_t longest_line = 0;
+  for (size_t start = 0, end = 0; start < text.size(); start = end) {
+    end = text.find('\n', start) + 1;
+    longest_line = std::max(longest_line, end - start);
+  }
+  return text.size() % kUsualBuffer == 0 ||
+         (longest_line < kSmallestBuffer && text.size() + longest_line >= kPythonsBuffer &&
+          text.size() <= kPythonsBuffer + longest_line);
+}
+
 }  // namespace
 
 class Witnesses::Reader final : public RecordVisitor {
@@ -77,21 +102,59 @@ class Witnesses::Reader final : public RecordVisitor {
       } else if (step->stage == Stage::kFinished) {
         life.failures_in_a_row = 0;
       } else if (step->stage == Stage::kBegun && life.begun_at) {
-        witnesses_.paused_.erase(guest);  // A SIGSTOP has held only its earlier life.
+        witnesses_.paused_.erase(guest);  // In 0.12.0, a SIGSTOP may have held its earlier life.
       }
+      if (step->stage == Stage::kBegun) {
+        end_output({guest, step->process}, life.stage);
+        life.is_halted = false;
+      }
+      life.is_detached &= step->stage == Stage::kCut;
       life.failed_before_a_kill |= life.stage == Stage::kFailed && step->stage == Stage::kCut;
       life.stage = step->stage != Stage::kCut || life.stage == Stage::kBegun ? step->stage : life.stage;
       life.begun_at = step->stage == Stage::kBegun ? at : life.begun_at;
     } else if (const auto writer = events::WriterNote::parse(text)) {
       writers_[{guest, writer->is_error_stream}] = writer->process;
+    } else if (const auto deed = events::DeedNote::parse(text)) {
+      take(guest, *deed);
     } else if (text == events::kServingNote) {
-      witnesses_.serving_.insert(guest);
-    } else if (text == events::kNotYetServingNote) {
-      witnesses_.notes_serving_ = true;
+      take(guest, {.deed = events::DeedNote::Deed::kServes});
+    } else if (text == events::kDeedsFollowNote) {
+      witnesses_.notes_deeds_ = true;
     } else if (text == events::kPauseNote) {
       witnesses_.paused_.insert(guest);
     } else if (text == events::kResumeNote) {
       witnesses_.paused_.erase(guest);
+    }
+  }
+
+  void take(GuestId guest, const events::DeedNote& note) {
+    using enum events::DeedNote::Deed;
+    const std::string object(note.object);
+    const auto life = witnesses_.lives_.find({guest, note.process});
+    if (note.deed == kWrites) {
+      witnesses_.writings_[guest][note.process].push_back(object);
+    } else if (note.deed == kListens) {
+      witnesses_.listeners_[guest][object].insert(note.process);
+    } else if (note.deed == kServes) {
+      witnesses_.served_ports_[guest].insert(object);
+      if (witnesses_.listeners_[guest].contains(object)) {
+        witnesses_.ports_of_servers_.insert(object);
+      }
+    } else if (life != witnesses_.lives_.end() && note.deed == kDetaches) {
+      life->second.stage = Stage::kBegun;
+      life->second.is_detached = true;
+    } else if (life != witnesses_.lives_.end()) {
+      life->second.is_halted = note.deed == kHalts;
+    }
+  }
+
+  // Of a life that has ended so. What the next one prints does not bring back what this one held.
+  void end_output(std::pair<GuestId, uint32_t> writer, Stage stage) {
+    for (const bool is_error_stream : {false, true}) {
+      if (witnesses_.amid_buffer_.erase({writer.first, writer.second, is_error_stream}) > 0 &&
+          stage != Stage::kFinished) {
+        witnesses_.lost_a_buffer_.insert(writer);
+      }
     }
   }
 
@@ -102,9 +165,7 @@ class Witnesses::Reader final : public RecordVisitor {
     const bool is_error_stream = output.stream == guest::OutputStream::kStderr;
     const uint32_t process = writers_[{guest, is_error_stream}];
     witnesses_.printed_[guest][process] = kNever;
-    // A prompt or a line of progress is shorter than any C library's buffer.
-    constexpr size_t kSmallestBuffer = 1024;
-    if (output.text.size() >= kSmallestBuffer && output.text.back() != '\n') {
+    if (is_of_a_full_buffer(as_text(output.text))) {
       witnesses_.amid_buffer_.emplace(guest, process, is_error_stream);
     } else if (!output.text.empty()) {
       witnesses_.amid_buffer_.erase({guest, process, is_error_stream});
@@ -140,8 +201,7 @@ class Witnesses::Hearing {
 
   [[nodiscard]] std::optional<std::string> find_unflushed() const {
     return name_of_first([this](const Witness& each) {
-      return each.is_amid_buffer && each.part == Part::kClient && each.last != Stage::kFinished &&
-             (takes_silence_ || each.has_spoken);
+      return each.has_lost_output && each.part == Part::kClient && (takes_silence_ || each.has_spoken);
     });
   }
 
@@ -158,7 +218,8 @@ class Witnesses::Hearing {
     std::optional<Stage> last{};  // Nothing if it has neither begun nor been kept from that.
     bool has_begun = false;
     bool keeps_failing = false;
-    bool is_amid_buffer = false;
+    bool is_in_background = false;  // It counts as finished unless an event has ended it.
+    bool has_lost_output = false;
   };
 
   // What some process of one job has done.
@@ -178,23 +239,35 @@ class Witnesses::Hearing {
 
   [[nodiscard]] Witness witness_for(GuestId id, uint32_t process) const {
     const scenario::Guest& guest = all_.scenario_.guests[id];
+    const auto life = all_.lives_.find({id, process});
+    const bool is_known = life != all_.lives_.end();
+    const bool is_detached = is_known && life->second.is_detached;
     Witness witness{.guest = id,
                     .spec = &guest.processes[process],
                     .job = job_of(guest, process),
-                    .part = part_of(id, guest.processes[process]),
+                    .part = part_of(id, process),
                     .has_spoken = heard_.contains(id) && heard_.at(id).contains(process),
                     .has_reported = all_.has_reported(heard_, id, process)};
-    if (const auto life = all_.lives_.find({id, process}); life != all_.lives_.end()) {
+    if (is_known) {
       witness.last =
           !witness.has_spoken && stays_failed(life->second, *witness.spec) ? Stage::kFailed : life->second.stage;
       witness.keeps_failing = life->second.failures_in_a_row > 1;
       witness.has_begun = life->second.begun_at.has_value();
     }
-    if (witness.last == Stage::kBegun && all_.paused_.contains(id)) {
+    if (witness.last == Stage::kBegun && (all_.paused_.contains(id) || life->second.is_halted)) {
       witness.last = Stage::kCut;
     }
-    witness.is_amid_buffer =
-        all_.amid_buffer_.contains({id, process, false}) || all_.amid_buffer_.contains({id, process, true});
+    witness.has_lost_output = all_.lost_a_buffer_.contains({id, process}) ||
+                              (witness.last != Stage::kFinished && (all_.amid_buffer_.contains({id, process, false}) ||
+                                                                    all_.amid_buffer_.contains({id, process, true})));
+    // What it left running is a daemon, or else a client that nothing awaits.
+    if (is_detached && looks_like_a_server(id, process)) {
+      witness.last = Stage::kFinished;
+      witness.has_lost_output = false;
+    } else if (is_detached) {
+      witness.is_in_background = true;
+      witness.last = witness.last == Stage::kBegun ? Stage::kFinished : witness.last;
+    }
     return witness;
   }
 
@@ -218,8 +291,15 @@ class Witnesses::Hearing {
     return std::ranges::none_of(all_.scenario_.guests, keeps_running) || std::ranges::any_of(guests, is_spared);
   }
 
-  [[nodiscard]] Part part_of(GuestId id, const scenario::Process& spec) const {
+  [[nodiscard]] bool looks_like_a_server(GuestId id, uint32_t process) const {
+    const bool has_a_server = keeps_running(all_.scenario_.guests[id]);
+    return ((infers_servers_ || has_a_server) && all_.has_served(id, process)) ||
+           (depended_on_.contains(id) && !has_a_server);
+  }
+
+  [[nodiscard]] Part part_of(GuestId id, uint32_t process) const {
     const scenario::Guest& guest = all_.scenario_.guests[id];
+    const scenario::Process& spec = guest.processes[process];
     const Expected expected = spec.expect.kind;
     if (spec.expect.awaited()) {
       return Part::kClient;
@@ -235,9 +315,7 @@ class Witnesses::Hearing {
         (!names_guests_ || runs_any(guest, [](const scenario::Expectation& other) { return other.judged(); }))) {
       return Part::kHelper;
     }
-    return keeps_running(guest) || (infers_servers_ && all_.serving_.contains(id)) || depended_on_.contains(id)
-               ? Part::kServer
-               : Part::kClient;
+    return expected == Expected::kRunning || looks_like_a_server(id, process) ? Part::kServer : Part::kClient;
   }
 
   void take(const Witness& witness) {
@@ -246,8 +324,8 @@ class Witnesses::Hearing {
     const bool was_stopped = witness.last == Stage::kStopped;
     Peers& peers = peers_[witness.job];
     peers.has_answered |= witness.has_spoken && (has_finished || was_stopped) && spec.expect.kind != Expected::kRunning;
-    peers.has_finished |= has_finished;
-    peers.has_lasted |= was_stopped || witness.last == Stage::kBegun;
+    peers.has_finished |= has_finished && !witness.is_in_background;
+    peers.has_lasted |= was_stopped || witness.last == Stage::kBegun || (has_finished && witness.is_in_background);
     has_any_run_ |= witness.has_begun && (witness.part == Part::kServer || witness.last != Stage::kCut);
     if (spec.role == Role::kExec && (witness.has_spoken || has_finished)) {
       is_audit_[spec.arguments] |= witness.has_spoken;
@@ -300,7 +378,8 @@ class Witnesses::Hearing {
   // has lasted does that job for all.
   [[nodiscard]] bool has_looked(const Witness& client) const {
     const Peers& peers = peers_.at(client.job);
-    const bool is_endless = client.spec->role == Role::kRun && !client.spec->expect.awaited() && !peers.has_finished;
+    const bool is_endless = client.spec->role == Role::kRun &&
+                            (!client.spec->expect.awaited() || client.is_in_background) && !peers.has_finished;
     return has_ended_well(client) ||
            (is_endless && peers.has_lasted && (client.last == Stage::kBegun || client.last == Stage::kCut));
   }
@@ -354,6 +433,28 @@ bool Witnesses::has_reported(const Heard& heard, GuestId guest, uint32_t process
          (life == lives_.end() || life->second.stage == Stage::kStopped || last->second >= life->second.begun_at);
 }
 
+// A replica that nobody has called yet listens where its primary does. An answer from a port with no known listener, as
+// one of UDP, may be any process's, unless the scenario says which is the guest's server.
+bool Witnesses::has_served(GuestId guest, uint32_t process) const {
+  const auto listeners = listeners_.find(guest);
+  if (listeners == listeners_.end()) {
+    return false;
+  }
+  const auto served = served_ports_.find(guest);
+  return std::ranges::any_of(listeners->second,
+                             [&](const auto& port) {
+                               return port.second.contains(process) && ports_of_servers_.contains(port.first);
+                             }) ||
+         (served != served_ports_.end() && !keeps_running(scenario_.guests[guest]) &&
+          std::ranges::any_of(served->second,
+                              [&](const std::string& port) { return !listeners->second.contains(port); }));
+}
+
+std::optional<Witnesses::Writings> Witnesses::writings_of(GuestId guest) const {
+  const auto found = writings_.find(guest);
+  return notes_deeds_ ? std::optional(found == writings_.end() ? Writings{} : found->second) : std::nullopt;
+}
+
 // Each guest that a `last_printed` may pick has the process of its `exec`, which is due unless another was picked.
 bool Witnesses::is_due(GuestId guest, uint32_t process) const {
   if (const Role role = scenario_.guests[guest].processes[process].role; role != Role::kExec) {
@@ -379,8 +480,9 @@ std::optional<std::string> Witnesses::find_missing(const std::vector<GuestId>& g
 
 std::optional<std::string> Witnesses::find_unflushed(const std::vector<GuestId>& guests, const Heard& heard,
                                                      Silence silence) const {
-  return notes_beginnings_ && !amid_buffer_.empty() ? Hearing(*this, guests, heard, silence).find_unflushed()
-                                                    : std::nullopt;
+  return notes_beginnings_ && !(amid_buffer_.empty() && lost_a_buffer_.empty())
+             ? Hearing(*this, guests, heard, silence).find_unflushed()
+             : std::nullopt;
 }
 
 }  // namespace simclock::records

@@ -48,7 +48,6 @@ TESTS_OF = {
     ],
     "Unheard clients": [
         "a_client_that_never_got_to_report_fails_the_check",
-        "the_end_of_a_pause_does_not_free_a_stopped_client",
     ],
     "Silent processes": ["a_silent_process_that_hides_nothing_fails_no_check"],
     "Peak use": ["the_use_of_a_link_in_a_run_that_ends_amid_an_interval"],
