@@ -190,25 +190,27 @@ The design rests on seven decisions. The first entry under each explains it, and
 
 Of the fixes since 0.9.0, worst first. The README's known issues have expected failures, and these have none.
 
-- **5 of the storm's 73,250 seeds from 100000 fail,** and none has been looked into, so some may be the storm's own mistakes. In 150032 `collect` lacks what was saved after a power loss, and in 141226 both copies lie in one rack.
-  In 134192 guests' output fails the audit, in 150277 a run has no reason where the storm expects "no majority", and in 165888 the run does not go on. The storm finds 24 of the 27 bugs of 0.9.0 that were put back.
+- **The storm has never run 100,000 seeds clean.** On 0.12.0, 10 of 173,250 failed, and the causes of four are mended. These seeds are 0.12.0's. In 141226 both copies lie in one rack, since a host that never answered has no machine id.
+  In 243648 a drained host votes again, in 220742 `resume --detach` loses to the running coordinator, and in 165888 `hosts add` refuses a moved host. 150277 and 265022 may be the storm's own mistakes.
+  The storm finds 24 of the 27 bugs of 0.9.0 that were put back. On seeds 9, 10, 12 and 17, the test of a host that is taken back fails: a released agent exits with 1 while another host is silent.
 - **Racks:** an agent that moves to another rack with its data and its address keeps its old rack, so both copies can lie in one. So can they if an empty machine with a new or cloned id takes a silent host's address,
   or if a `resume` is the first to see that two hosts have swapped addresses. An empty clone of a drained host stays out until `hosts add`, which is a regression.
 - **By reading only:** while a voter is silent, `collect` calls saved what one clerk proves. If that clerk is then lost, it may give one commit less.
-- **Verdicts:** a file that a health check or a helper wrote vouches for a killed client, and so does a `running` process in its guest. Two sound runs fail: a server that is killed over 10 s into a slow shutdown,
-  and a stopped client whose last long write has no newline. The seeded test of disturbed runs draws no client with `warn`.
+- **Verdicts:** a study passes with another study's run in place of its own. So does a run whose killed `warn` client boots just before the end, or whose complaint is still in a slow pipe.
+  Sound runs fail if a server is killed over 10 s into its shutdown, if a client finishes just after a `SIGHUP`, or if it renames its report beside a server. The seeded test of disturbed runs draws no client with `warn`.
 - **The network:** a trickle of background traffic that joins a heavy flow makes all of it queue twice, for 70% more delay. Cross traffic on one of two parallel paths delays 10% too little, which is a regression.
   With a receive buffer of 4 KiB or less, TCP takes 19 to 50% less time than in a VM. Several `exec`s that a pause put off are listed as "a, a, a".
   The VMs' side of TCP's tables is still 0.10.0's. 9 of 112 drawn networks with events have under a fifth of 0.9.0's lookahead.
-- **Guests:** `fio` barely advances in a VM, for a cause that is not known. A VM reads a cold mount at half its disk's rate, and the host's packages in no time. Under `cpu: measured`, `rdrand` is the host's.
-  [The suites' entry](suites-beside-a-vm.md) has smaller ones; 80 of LTP's differences came with a warning, and were not read. Btrfs, and Java's and OpenSSL's suites, were not tried.
+- **Guests:** `fio` [starts slowly in a VM](fio-starts-slowly-in-a-vm.md). Under `cpu: measured`, `rdrand` is the host's. A process guest gives some errors before `EROFS`, and ignores `protected_hardlinks`. A container can rename its `/etc/hosts`.
+  [The suites' entry](suites-beside-a-vm.md) has smaller ones. Btrfs, and Java's and OpenSSL's suites, were not tried. In a VM, old bytes came back in a file that grew after a kill, which may be ext4's own doing.
 - **The cluster:** `collect`, `attach`, `stop` and `hosts` call hosts that `--cluster` lacks, on purpose. `collect` knows its own earlier warnings by their text, and a study reads blamed hosts from a log.
   A host that is down when a study releases a run exits with 1 at `SIGTERM`. `cause` in the summary has no test.
-- **Seen once:** a trial of `shrink` got "Connection reset by peer" from its own new agent. An interrupted `collect` left `files.next`, and one with 16 descriptors reported a loss.
+- **Interrupts:** one of `collect` can leave `files.next`. A `SIGHUP` just as `run` starts can leave a folder that neither `run` nor `resume` takes.
+- **Seen once:** a trial of `shrink` got "Connection reset by peer" from its own new agent. A `collect` with 16 descriptors reported a loss.
   A `resume` took `localhost` from an earlier `attach`'s cluster file.
 - **Warnings that still excuse a difference:** Compose's `tty` and `dns`, and a shared writable file. [The list](warnings-that-excuse.md) has the rest.
 - **Not tried:** real AMX, the systemd unit, the kernel's OOM killer on an agent, and Python's Antithesis SDK since 0.10.0.
-- **Tests:** the last fixes of racks, guests' files and restarted clients had no further tester. Most new tests were looped fewer than 20 times.
+- **Tests:** of 0.13.0's fixes, only that of verdicts had a further tester. The testers of 0.12.0 had much less than an hour each, and that of the cluster six minutes. Most new tests were looped fewer than 20 times.
   `test_a_host_is_lost_while_disks_are_half_full` once ran out of its 300 s at a load of 140, and its folder was not kept. 0.11.0 took 174 s at a load of 40 to 100.
   The test of a reader that wakes late is [looser on timeouts](tests-changed-in-0.12.0.md) than its first form, which failed on 15 of 32 seeds.
 
@@ -277,6 +279,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A checkpoint that was still being written took the room that guests needed](bug-a-checkpoint-being-written-took-guests-room.md)
 - [A checkpoint outlived its run](bug-a-checkpoint-outlived-its-run.md)
 - [A forked child had no faults of its own on mapped files](bug-a-childs-file-faults-were-free.md)
+- [A client that was paused until its `stop` passed](bug-a-client-paused-until-its-stop-passed.md)
 - [A collector missed the pointers in AVX-512's registers](bug-a-collector-missed-wide-registers.md)
 - [A command outlived a crash, and was listed when it had not run](bug-a-command-outlived-a-crash-in-a-pause.md)
 - [Beside a copy of one disk, nobody took a run over](bug-a-copied-disk-stopped-all-takeovers.md)
@@ -296,16 +299,21 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A host that was drained while it hung woke as a member](bug-a-drained-host-woke-as-a-member.md)
 - [A duel left a `resume` on two votes](bug-a-duel-left-a-resume-on-two-votes.md)
 - [A failed `resume --as-new-run` released its hosts from the old run](bug-a-failed-new-run-released-the-old-one.md)
+- [After a failed `resume`, a folder learnt of no new hosts](bug-a-failed-resume-stopped-the-hints.md)
+- [A failed sync at a run's end was forgotten](bug-a-failed-sync-at-the-end-was-forgotten.md)
 - [While no checkpoint fitted, a host that kept failing kept the run at its start](bug-a-failing-host-kept-the-run-at-its-start.md)
 - [A fast plan kept guests on a disk that was filling](bug-a-fast-plan-kept-a-disk-full.md)
+- [A guest vouched for each of its processes](bug-a-guest-vouched-for-its-processes.md)
 - [A coordinator that one host still heard held up the run](bug-a-half-cut-coordinator-held-the-run.md)
 - [A disk that a `when` or a pick healed stayed stalled](bug-a-healed-disk-stayed-stalled.md)
 - [A drain or Ctrl-C in the last 100 ms hung the run](bug-a-held-worker-finished.md)
 - [A host could not be added again at a new address](bug-a-host-could-not-be-added-at-a-new-address.md)
 - [A host that was lost in its drain ended all saving](bug-a-host-lost-in-its-drain-ended-saving.md)
+- [A host that was taken back exited with 0](bug-a-host-that-was-taken-back-exited-with-0.md)
 - [While checkpoints did not fit, a host that had restarted was never taken back](bug-a-host-was-not-taken-back-without-a-checkpoint.md)
 - [A hung mount under a large file held a run's ending for good](bug-a-hung-mount-held-the-ending.md)
 - [A key deep in an archive was sent to the guests](bug-a-key-deep-in-a-sent-archive-passed.md)
+- [A key deep in an image's archive reached the guests](bug-a-key-deep-in-an-images-archive-passed.md)
 - [A kill lost a page that ext4 had zeroed in part](bug-a-kill-lost-a-partly-zeroed-page.md)
 - [A later kill undid a failure](bug-a-kill-undid-a-failure.md)
 - [A late prune removed a pack that a repair had just brought](bug-a-late-prune-took-a-repaired-pack.md)
@@ -322,6 +330,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A member at a drained host's address was ignored](bug-a-member-at-a-drained-address-was-ignored.md)
 - [A move could take a test's fault away](bug-a-move-took-a-tests-fault-away.md)
 - [A host that had moved kept its old rack, or could not come back](bug-a-moved-host-kept-its-old-rack.md)
+- [A host that had just moved was refused as its own twin](bug-a-moved-host-was-refused-as-its-own-twin.md)
 - [A name moved while another kill still held its guest](bug-a-name-moved-while-another-kill-held-its-guest.md)
 - [A name moved to an address that its guest did not have](bug-a-name-moved-without-its-guest.md)
 - [A run failed at a needed host's fifth fault](bug-a-needed-host-was-not-awaited.md)
@@ -332,6 +341,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A power cut made a results folder forget the added hosts](bug-a-power-cut-lost-the-added-hosts.md)
 - [A rack that was cut off stopped a run for minutes](bug-a-rack-that-is-cut-off-stops-a-run-for-minutes.md)
 - [A host at another's address got that one's rack](bug-a-rack-went-with-the-address.md)
+- [A folder's read-only second place missed its writes](bug-a-read-only-second-place-missed-writes.md)
 - [The cluster file of `attach` or `collect` changed the next `resume`](bug-a-readers-cluster-file-changed-the-next-resume.md)
 - [A host that `hosts add` had refused counted in the majority](bug-a-refused-host-counted-in-the-majority.md)
 - [A resume without a majority changed the folder's cluster file](bug-a-refused-resume-changed-the-cluster-file.md)
@@ -366,14 +376,18 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [A study's replaced runs kept their agents from exiting with 0](bug-a-studys-replaced-runs-held-their-hosts.md)
 - [A study's run was called completed before it was synced](bug-a-studys-run-completed-before-its-sync.md)
 - [The summary had the noise of a sum, and a check that of a mean](bug-a-summary-had-the-noise-of-a-sum.md)
+- [A power loss took an `fallocate` that ext4 had committed](bug-a-synced-fallocate-was-lost.md)
 - [A takeover forgot the settings, and the hosts' names and roles](bug-a-takeover-forgot-the-settings.md)
 - [A test used an instruction that Intel's CPUs lack](bug-a-test-used-an-instruction-that-intel-lacks.md)
 - [The host's timer cleared a guest's ID flag](bug-a-tick-cleared-the-id-flag.md)
 - [A VM could not open its output to read as well](bug-a-vm-could-not-open-its-output-to-read.md)
 - [A VM did not resolve a name with a final dot](bug-a-vm-knew-no-final-dot.md)
 - [A VM's seccomp filter was told an address in the kernel](bug-a-vms-filter-gets-a-kernel-address.md)
+- [A VM's given files had another device than their folder, and another inode in its listing](bug-a-vms-given-files-had-other-numbers.md)
+- [A VM's given files did not keep to its disk's settings](bug-a-vms-given-files-missed-the-disk.md)
 - [A VM's mapped pages were too cheap](bug-a-vms-mapped-pages-were-cheap.md)
 - [A VM's overlay lost data that ext4 keeps](bug-a-vms-overlay-showed-through.md)
+- [A VM's script did not start on a failing disk](bug-a-vms-script-did-not-start-on-a-failing-disk.md)
 - [A VM's wild pointers read the host's stack and clock](bug-a-vms-wild-pointers-read-the-host.md)
 - [In a VM, a write parted a file from its hard links](bug-a-vms-write-parted-hard-links.md)
 - [A volume's files stayed linked to the image's](bug-a-volume-stayed-linked-to-its-image.md)
@@ -496,6 +510,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Sectors that were written directly survived as a hole](bug-direct-sectors-survived-as-a-hole.md)
 - [A direct read showed pages that the disk never took](bug-direct-transfers-saw-failed-pages.md)
 - [A disk that failed as the first workers started refused the run](bug-disk-fault-at-the-start-refused-the-run.md)
+- [`network_mode: bridge` joined the project's network](bug-dockers-bridge-was-the-default-network.md)
 - [A host that was told twice to hold wrote its checkpoint twice](bug-doubled-hold-rewrote-a-checkpoint.md)
 - [Code that could not be rewritten got the host's answers](bug-doubtful-code-saw-the-host.md)
 - [A change of `clock.drift` bent the waits for the disk and the uplink](bug-drift-bent-the-disk.md)
@@ -784,6 +799,7 @@ Each entry says how the bug showed, its cause, the fix, the test, the tries that
 - [Three requests of a ring answered unlike Linux's](bug-rings-followed-the-plain-calls-too-closely.md)
 - [Rings took what Linux refuses](bug-rings-took-what-linux-refuses.md)
 - [After a rollback of the disks, a summary showed more than it called saved](bug-rolled-back-disks-lowered-the-saved-point.md)
+- [Root escaped Compose's `ulimits`](bug-root-escaped-composes-ulimits.md)
 - [Root kept the capabilities that it dropped](bug-root-kept-dropped-capabilities.md)
 - [A rotten pack failed a run on two hosts, though the other copy was sound](bug-rotten-pack-of-two-hosts.md)
 - [Routers did not lower a packet's TTL](bug-routers-did-not-lower-a-ttl.md)

@@ -362,7 +362,7 @@ void Services::start(size_t process) {
 
 void Services::stop(size_t process) {
   Service& service = services_[process];
-  service.was_held_at_stop = service.is_halted || (init_.now() == resumed_at_ && init_.now() > service.stop);
+  service.was_held_at_stop = service.is_halted || (init_.now() == resumed_at_ && init_.now() >= service.stop);
   service.stop = kNever;
   service.told_to_stop = true;
   if (service.runs && process == check_) {

@@ -137,9 +137,6 @@ class Witnesses::Reader final : public RecordVisitor {
       witnesses_.listeners_[guest][object].insert(note.process);
     } else if (note.deed == kServes) {
       witnesses_.served_ports_[guest].insert(object);
-      if (witnesses_.listeners_[guest].contains(object)) {
-        witnesses_.ports_of_servers_.insert(object);
-      }
     } else if (life != witnesses_.lives_.end() && note.deed == kDetaches) {
       life->second.stage = Stage::kBegun;
       life->second.is_detached = true;
@@ -433,21 +430,17 @@ bool Witnesses::has_reported(const Heard& heard, GuestId guest, uint32_t process
          (life == lives_.end() || life->second.stage == Stage::kStopped || last->second >= life->second.begun_at);
 }
 
-// A replica that nobody has called yet listens where its primary does. An answer from a port with no known listener, as
-// one of UDP, may be any process's, unless the scenario says which is the guest's server.
+// An answer from a port with no known listener, as one of UDP, may be any process's, unless the scenario says which is
+// the guest's server.
 bool Witnesses::has_served(GuestId guest, uint32_t process) const {
-  const auto listeners = listeners_.find(guest);
-  if (listeners == listeners_.end()) {
-    return false;
-  }
   const auto served = served_ports_.find(guest);
-  return std::ranges::any_of(listeners->second,
-                             [&](const auto& port) {
-                               return port.second.contains(process) && ports_of_servers_.contains(port.first);
-                             }) ||
-         (served != served_ports_.end() && !keeps_running(scenario_.guests[guest]) &&
-          std::ranges::any_of(served->second,
-                              [&](const std::string& port) { return !listeners->second.contains(port); }));
+  const auto listeners = listeners_.find(guest);
+  const auto is_its = [&](const std::string& port) {
+    return listeners != listeners_.end() && listeners->second.contains(port)
+               ? listeners->second.at(port).contains(process)
+               : !keeps_running(scenario_.guests[guest]);
+  };
+  return served != served_ports_.end() && std::ranges::any_of(served->second, is_its);
 }
 
 std::optional<Witnesses::Writings> Witnesses::writings_of(GuestId guest) const {

@@ -71,7 +71,6 @@ class Witnesses {
   bool notes_deeds_ = false;
   std::map<GuestId, std::set<std::string>> served_ports_;
   std::map<GuestId, std::map<std::string, std::set<uint32_t>>> listeners_;  // By port.
-  std::set<std::string> ports_of_servers_;  // On which any guest has taken a connection.
   std::map<GuestId, Writings> writings_;
   std::set<GuestId> paused_;                                   // At the end.
   std::set<std::tuple<GuestId, uint32_t, bool>> amid_buffer_;  // With whether that is on the error stream.

@@ -88,6 +88,9 @@ class Addresses {
 };
 
 std::set<std::string> networks_of(const Field& service) {
+  if (const auto mode = service.find("network_mode"); mode && mode->text() == "bridge") {
+    return {"docker0"};
+  }
   std::set<std::string> names;
   for (const Field& network : service.entries_of("networks")) {
     names.insert(network.key());

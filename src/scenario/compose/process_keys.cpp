@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <re2/re2.h>
+#include <set>
 
 #include <bitset>
 #include <boost/algorithm/string/case_conv.hpp>
@@ -169,8 +170,28 @@ void translate_ulimits(Service& service, KeyRules& rules) {
   service.add_to_container(std::move(all));
 }
 
+// Docker's root lacks these, with which it could pass the service's `ulimits`.
+std::set<std::string> capabilities_past_ulimits(const Field& service) {
+  std::set<std::string> names;
+  for (const Field& limit : service.entries_of("ulimits")) {
+    names.insert("SYS_RESOURCE");
+    if (limit.key() == "memlock") {
+      names.insert("IPC_LOCK");
+    } else if (limit.key() == "nice" || limit.key() == "rtprio") {
+      names.insert("SYS_NICE");
+    }
+  }
+  for (const Field& added : service.items_of("cap_add")) {
+    std::erase_if(
+        names, [&](const std::string& name) { return RE2::FullMatch(added.text(), "(?i:ALL|(CAP_)?" + name + ")"); });
+  }
+  return names;
+}
+
 void translate_capabilities(Service& service, KeyRules& rules) {
-  if (service.field.items_of("cap_drop").empty() || service.field.boolean_or("privileged", false)) {
+  const std::set<std::string> withheld = capabilities_past_ulimits(service.field);
+  if ((service.field.items_of("cap_drop").empty() && withheld.empty()) ||
+      service.field.boolean_or("privileged", false)) {
     if (const auto added = service.field.find("cap_add")) {
       rules.ignore(*added);
     }
@@ -180,6 +201,11 @@ void translate_capabilities(Service& service, KeyRules& rules) {
     DocumentNode list = list_node(service.field, key, {});
     for (const Field& name : service.field.items_of(key)) {
       list.children.push_back(renamed(name, ""));
+    }
+    if (std::string_view(key) == "cap_drop") {
+      for (const std::string& name : withheld) {
+        list.children.push_back(text_node(service.field, "", name));
+      }
     }
     service.add_to_container(std::move(list));
   }

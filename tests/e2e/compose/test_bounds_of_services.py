@@ -132,3 +132,26 @@ def test_a_volume_is_handed_on_between_networks(simclock, kind):
     }
     scenario = project(services, kind, volumes={"v": None}, networks={"a": None, "b": None})
     assert words_of(simclock, scenario) == {"seed": [], "a": ["given"], "b": ["given"]}
+
+
+@both_kinds
+def test_root_raises_its_ulimits_only_with_the_capability(simclock, kind):
+    add_image(simclock, "box")
+    keys = {"plain": {}, "added": {"cap_add": ["cap_sys_resource"]}, "all": {"cap_add": ["ALL"]}}
+    script = "ulimit -n 999; ulimit -Hn"
+    services = {name: service(script, ulimits={"nofile": 256}, **more) for name, more in keys.items()}
+    services["other"] = service("ulimit -n 65536; ulimit -Hn", ulimits={"memlock": -1})
+    said = words_of(simclock, project(services, kind))
+    assert said == {"plain": ["256"], "added": ["999"], "all": ["999"], "other": ["65536"]}
+
+
+def test_dockers_own_bridge_is_not_the_projects_network(simclock):
+    add_image(simclock, "box")
+    ask = "sleep 1; sleep 0.01 | timeout 3 nc db 80 2>&1 | grep -Eo 'hello|bad'"
+    services = {
+        "db": service("nc -ll -p 80 -e echo hello"),
+        "app": service(ask),
+        "apart": service(ask, network_mode="bridge"),
+    }
+    run = simclock.run(project(services), images="images")
+    assert (run.stdout("app"), run.stdout("apart")) == ("hello\n", "bad\n")

@@ -48,6 +48,8 @@ TESTS_OF = {
     ],
     "Unheard clients": [
         "a_client_that_never_got_to_report_fails_the_check",
+        "unrelated_events_do_not_excuse_a_client_that_always_crashes",
+        "a_last_figure_hides_no_other_process",
     ],
     "Silent processes": ["a_silent_process_that_hides_nothing_fails_no_check"],
     "Peak use": ["the_use_of_a_link_in_a_run_that_ends_amid_an_interval"],

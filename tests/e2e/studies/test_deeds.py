@@ -76,14 +76,15 @@ def test_a_client_is_one_beside_a_server(simclock, kind):
     assert passes(simclock, {"kind": kind, "run": [SERVER, server]}, KILL, other=calls("c"))
 
 
-@both_kinds
-def test_a_replica_listens_where_its_primary_does(simclock, kind):
-    def passes_on(port):
-        replica = {"kind": kind, "run": [python(listens(port), expect="warn")]}
-        return passes(simclock, replica, KILL, db={"run": [python(listens(7000), expect="warn")]}, other=calls("db"))
+def passes_with_a_killed_listener(simclock, kind, port):
+    listener = {"kind": kind, "run": [python(listens(port), expect="warn")]}
+    return passes(simclock, listener, KILL, db={"run": [python(listens(7000), expect="warn")]}, other=calls("db"))
 
-    assert passes_on(7000)
-    assert not passes_on(9090)
+
+@both_kinds
+@pytest.mark.parametrize("port", [7000, 9090])
+def test_a_listener_that_nobody_has_called_may_be_a_client(simclock, kind, port):
+    assert not passes_with_a_killed_listener(simclock, kind, port)
 
 
 @both_kinds

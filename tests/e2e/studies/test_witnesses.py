@@ -306,8 +306,9 @@ def test_a_kill_may_fall_between_a_clients_tries(simclock):
         ({"worker": shell("sleep 99", expect="warn")}, {"at": "1s", "kill": "worker"}),
         ({"load": shell("trap true QUIT; sleep 2")}, {"at": "1s", "signal": "load", "with": "QUIT"}),
         ({}, {"when": {"printed": "full", "by": "c"}, "exec": "c", "command": "sync"}),
+        ({"done": shell("sleep 99 & true")}, {"at": "1s", "kill": "done"}),
     ],
-    ids=["worker", "caught signal", "chore"],
+    ids=["worker", "caught signal", "chore", "stray child"],
 )
 def test_a_silent_process_that_hides_nothing_fails_no_check(simclock, guests, event):
     scenario = {"duration": "3s", "guests": {"c": shell("sleep 2")} | guests, "events": [event]}
@@ -331,3 +332,38 @@ def test_a_client_that_never_got_to_report_fails_the_check(simclock, client, eve
     with on_the_way():
         failed = failed_checks(simclock, scenario | judged_by(stale=CHECKS["count-of-all"]))
     assert failed == ["stale"]
+
+
+@pytest.mark.parametrize("pause, failed", [("3s", []), ("4s", ["stale"]), ("4001ms", ["stale"])])
+def test_a_client_that_is_paused_until_its_stop_has_not_lasted(simclock, pause, failed):
+    guests = {"c": shell("exec sleep 99", stop="5s"), "db": shell("sleep 99", expect="running")}
+    scenario = {"duration": "9s", "guests": guests, "events": [{"at": "1s", "pause": "c", "for": pause}]}
+    assert failed_checks(simclock, scenario | judged_by(stale=CHECKS["count-of-it"])) == failed
+
+
+@open_bug("any event may explain a failure")
+def test_unrelated_events_do_not_excuse_a_client_that_always_crashes(simclock):
+    guests = {
+        "c": shell("sleep 2; exit 1", expect="warn", restart="on-failure"),
+        "db": shell("sleep 99", expect="running"),
+    }
+    events = [{"at": "1s", "every": "1s", "count": 8, "pause": "db", "for": "1ms"}]
+    scenario = {"duration": "10s", "guests": guests, "events": events}
+    with on_the_way():
+        failed = failed_checks(simclock, scenario | judged_by(stale=CHECKS["count-of-it"]))
+    assert failed == ["stale"]
+
+
+@open_bug("figures are kept apart only by their entry in `run`")
+@pytest.mark.parametrize(
+    "client",
+    [
+        shell("/bin/echo n=5 & (sleep 1; /bin/echo n=0) & wait"),
+        shell("test -e tried && exec echo n=0; touch tried; echo n=5; exit 1", restart="on-failure"),
+    ],
+    ids=["children", "lives"],
+)
+def test_a_last_figure_hides_no_other_process(simclock, client):
+    with on_the_way():
+        failed = failed_checks(simclock, {"duration": "9s", "guests": {"c": client}} | judged_by(n={"match": "n=(.*)"}))
+    assert failed == ["n"]
