@@ -195,6 +195,7 @@ Of the fixes since 0.9.0, worst first. The README's known issues have expected f
   The storm finds 24 of the 27 bugs of 0.9.0 that were put back. On seeds 9, 10, 12 and 17, the test of a host that is taken back fails: a released agent exits with 1 while another host is silent.
 - **Racks:** an agent that moves to another rack with its data and its address keeps its old rack, so both copies can lie in one. So can they if an empty machine with a new or cloned id takes a silent host's address,
   or if a `resume` is the first to see that two hosts have swapped addresses. An empty clone of a drained host stays out until `hosts add`, which is a regression.
+  A fix was built in which such a host's rack is in doubt, and counts as no second rack. It passed the tests of schedules. It was left out, since it changes hosts' data, and neither its migration nor a tester had been tried.
 - **By reading only:** while a voter is silent, `collect` calls saved what one clerk proves. If that clerk is then lost, it may give one commit less.
 - **Verdicts:** a study passes with another study's run in place of its own. So does a run whose killed `warn` client boots just before the end, or whose complaint is still in a slow pipe.
   Sound runs fail if a server is killed over 10 s into its shutdown, if a client finishes just after a `SIGHUP`, or if it renames its report beside a server. The seeded test of disturbed runs draws no client with `warn`.
