@@ -109,7 +109,7 @@ def main() -> None:
     parser.add_argument("words", nargs="*", help="only the programs whose names hold one of these")
     parser.add_argument("--runs", type=int, default=3)
     # Gains a check that the hosts change no digest. It is off because it adds a run for each program, at a cost that
-    # was not measured. Turn it on before a release. See journal/unseen-programs.md.
+    # was not measured. Turn it on before a release. See journal/decisions/kernel/unseen-programs.md.
     parser.add_argument("--three-hosts", action="store_true", help="also expect the same digest from three hosts")
     arguments = parser.parse_args()
     programs: dict[str, Program] = yaml.safe_load(Path(__file__).with_suffix(".yaml").read_text())

@@ -140,7 +140,7 @@ def plot(kinds: list[str], found: Found, file: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     # Saves building the VM kernel; the time gained was not measured. It is off because the VM is the real Linux to
-    # compare with. Turn it on for a quick look at the model alone. See journal/disk-queue-and-cache.md.
+    # compare with. Turn it on for a quick look at the model alone. See journal/decisions/files/disk-queue-and-cache.md.
     parser.add_argument("--no-vm", action="store_true", help="leave out the VM, which needs its kernel built")
     parser.add_argument("--jobs", type=int, default=4, help="runs at once")
     parser.add_argument("--plots", type=Path, help="a folder to draw the figure in")

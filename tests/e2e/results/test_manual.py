@@ -30,7 +30,7 @@ def test_broken_links_are_found(tmp_path):
 
 
 def test_every_relative_link_and_anchor_resolves():
-    pages = [page for where in ["", "docs/**/", "journal/", "examples/*/"] for page in ROOT.glob(where + "*.md")]
+    pages = [page for where in ["", "docs/**/", "journal/**/", "examples/*/"] for page in ROOT.glob(where + "*.md")]
     assert ROOT / "docs/guides/add-faults.md" in pages
     assert [f"{page.relative_to(ROOT)}: {link}" for page in pages for link in broken_links_of(page)] == []
 
