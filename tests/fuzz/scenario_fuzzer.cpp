@@ -1,4 +1,4 @@
-#include "scenario/any_text.h"
+#include "unit/scenario/any_text.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   static const simclock::scenario::AnyText any;

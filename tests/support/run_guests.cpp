@@ -204,7 +204,7 @@ void add_options(CLI::App& app, Request& request) {
   app.add_option("--speed-thousandths", request.cpu.speed_thousandths)->check(CLI::PositiveNumber);
   // Each flag from here on gains one more view or variation of the run, and none has a gain to measure. They are off so
   // that the plain run is the reference. Turn one on to look into a variation that failed. See
-  // journal/finding-differences-from-linux.md.
+  // journal/decisions/kernel/finding-differences-from-linux.md.
   app.add_flag("--strace", request.strace);
   app.add_flag("--variations", request.check_variations, "Run again in each of the ways below, and compare hashes");
   app.add_option("--cuts", request.variation.cut_seed, "End grants at random instants, from this seed");

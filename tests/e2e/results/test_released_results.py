@@ -1,6 +1,6 @@
 """Results folders that earlier releases wrote still open whole.
 
-Each folder of `released/` has the results of its scenario as one release saved them: `format-1` is from 0.1.0,
+Each folder of `tests/samples` has the results of its scenario as one release saved them: `format-1` is from 0.1.0,
 `format-1-agents-2` from 0.2.0 and `format-1-agents-3` from 0.3.0, as is the one that names 0.3.0's commit, from a clean
 build of it. `format-1-agents-4` is from 0.4.0, `format-1-agents-4-parity` from 0.5.0, `format-1-agents-4-segments-4`
 from 0.6.0, `format-1-agents-5` from 0.7.0, `format-1-agents-6` from 0.8.0, `format-1-agents-6-segments-7` from 0.9.0,

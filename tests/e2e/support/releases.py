@@ -5,7 +5,7 @@ import struct
 
 from support.harness import ROOT
 
-RELEASED = ROOT / "tests/e2e/released"
+RELEASED = ROOT / "tests/samples"
 
 
 def without_votes(folder):

@@ -1,0 +1,174 @@
+// The balancer and the planner together, on a model of hosts whose wall time is made up.
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "base/random.h"
+#include "cluster/coordinator/balancer.h"
+#include "unit/network/sketch.h"
+
+namespace simclock::cluster {
+namespace {
+
+constexpr HostId kHosts = 8;
+constexpr uint32_t kGuestsInASite = 30;
+
+scenario::Scenario sites_around_a_hub(uint32_t sites) {
+  simclock::testing::Sketch sketch;
+  const scenario::RouterId hub = sketch.router();
+  for (uint32_t site = 0; site < sites; ++site) {
+    const scenario::RouterId router = sketch.router();
+    sketch.link(hub, router, {.latency = 1ms});
+    for (uint32_t guest = 0; guest < kGuestsInASite; ++guest) {
+      sketch.guest(router);
+    }
+  }
+  return sketch.scenario;
+}
+
+// Hosts of one core, which keep step at no cost.
+class ModelCluster {
+ public:
+  explicit ModelCluster(uint32_t sites)
+      : load(size_t{sites} * kGuestsInASite, 0.025), scenario_(sites_around_a_hub(sites)), planner_(scenario_) {
+    begin_epoch({});
+  }
+
+  void run(Duration span) {
+    for (const WallTime end = now_ + span; now_ < end; now_ += kStep) {
+      const Duration simulated = scaled(kStep, 1 / slowdown());
+      for (const engine::WorkerSummary& worker : plan_.workers) {
+        report(worker, simulated);
+      }
+      if (const auto measured = balancer_.review(now_, [this](const Measurements& so) { return plan_by(so); })) {
+        ++moves;
+        begin_epoch(*measured);
+      }
+    }
+  }
+
+  [[nodiscard]] double slowdown() const {
+    double worst = 0;
+    for (const engine::WorkerSummary& worker : plan_.workers) {
+      worst = std::max(worst, load_of(worker) / speed[worker.host]);
+    }
+    return worst;
+  }
+
+  [[nodiscard]] const std::vector<GuestId>& guests_of(HostId host) const {
+    static const std::vector<GuestId> kNone;
+    const auto worker = std::ranges::find(plan_.workers, host, &engine::WorkerSummary::host);
+    return worker == plan_.workers.end() ? kNone : worker->guests;
+  }
+
+  [[nodiscard]] bool keeps_sites_whole() const { return plan_.lookahead_between_hosts >= 1ms; }
+
+  std::vector<double> load;  // By guest.
+  std::vector<double> speed = std::vector<double>(kHosts, 1);
+  int moves = 0;
+
+ private:
+  static constexpr Duration kStep = 100ms;
+  static constexpr int kLooksInAStep = 25;
+
+  static Duration scaled(Duration span, double factor) { return std::chrono::duration_cast<Duration>(span * factor); }
+
+  [[nodiscard]] double load_of(const engine::WorkerSummary& worker) const {
+    return std::accumulate(worker.guests.begin(), worker.guests.end(), 0.0,
+                           [this](double sum, GuestId guest) { return sum + load[guest]; });
+  }
+
+  [[nodiscard]] engine::Plan plan_by(const Measurements& measured) const {
+    engine::PlanRequest request{.guest_load = measured.guest_load};
+    for (HostId host = 0; host < kHosts; ++host) {
+      request.hosts.push_back({.machine = host, .speed = measured.speed.contains(host) ? measured.speed.at(host) : 1});
+    }
+    return planner_.plan(request);
+  }
+
+  void begin_epoch(const Measurements& measured) {
+    plan_ = plan_by(measured);
+    balancer_.begin_epoch(plan_);
+    heartbeats_.clear();
+  }
+
+  void report(const engine::WorkerSummary& worker, Duration simulated) {
+    Heartbeat& heartbeat = heartbeats_[worker.host];
+    heartbeat.progress.workers.resize(1, {.worker = static_cast<uint32_t>(&worker - plan_.workers.data())});
+    const Duration running = scaled(simulated, load_of(worker));
+    const Duration busy = scaled(running, 1 / speed[worker.host]);
+    heartbeat.progress.workers[0].clock += simulated;
+    heartbeat.progress.workers[0].waited += kStep - busy;
+    heartbeat.usage.running += running;
+    heartbeat.usage.queued += busy - running;
+    heartbeat.seen_running.clear();
+    for (const GuestId guest : worker.guests) {
+      for (int look = 0; look < kLooksInAStep; ++look) {
+        if (random_.chance(load[guest] / speed[worker.host] / slowdown_of_step(simulated))) {
+          heartbeat.seen_running.push_back(guest);
+        }
+      }
+    }
+    balancer_.update(worker.host, heartbeat, now_);
+  }
+
+  static double slowdown_of_step(Duration simulated) { return in_seconds(kStep) / in_seconds(simulated); }
+
+  scenario::Scenario scenario_;
+  engine::Planner planner_;
+  engine::Plan plan_;
+  Balancer balancer_;
+  Random random_{1, "looks"};
+  WallTime now_;
+  std::map<HostId, Heartbeat> heartbeats_;
+};
+
+TEST(Stragglers, GuestsLeaveAHostThatIsFiveTimesSlower) {
+  ModelCluster cluster(40);
+  cluster.run(10s);
+  EXPECT_EQ(cluster.moves, 0);
+  const double before = cluster.slowdown();
+  cluster.speed[3] = 0.2;
+  cluster.run(8s);
+  EXPECT_LT(cluster.slowdown(), 1.3 * before);
+  cluster.run(20s);
+  EXPECT_EQ(cluster.moves, 1);
+  EXPECT_TRUE(cluster.keeps_sites_whole());
+}
+
+TEST(Stragglers, SixtyGuestsStayTogetherIfOnlyAShortLinkCouldBeCut) {
+  ModelCluster cluster(kHosts + 1);
+  EXPECT_NEAR(cluster.slowdown(), 60 * cluster.load[0], 1e-6);
+  cluster.run(30s);
+  EXPECT_EQ(cluster.moves, 0);
+  EXPECT_TRUE(cluster.keeps_sites_whole());
+}
+
+TEST(Stragglers, SixtyBusyGuestsArePartedWhereOtherHostsHaveRoom) {
+  ModelCluster cluster(2 * kHosts);
+  const double busy = cluster.load[0];
+  std::ranges::fill(cluster.load, busy / 3);
+  ASSERT_EQ(cluster.guests_of(2).size(), 60);
+  for (const GuestId guest : cluster.guests_of(2)) {
+    cluster.load[guest] = busy;
+  }
+  cluster.run(30s);
+  EXPECT_EQ(cluster.moves, 1);
+  EXPECT_NEAR(cluster.slowdown(), 30 * busy, 1e-6);
+  EXPECT_TRUE(cluster.keeps_sites_whole());
+}
+
+TEST(Stragglers, OneMoveTakesAHotServersNeighboursAway) {
+  ModelCluster cluster(40);
+  const GuestId hot = cluster.guests_of(4).at(70);
+  cluster.load[hot] = 4;
+  const double its_site = cluster.load[hot] + (kGuestsInASite - 1) * cluster.load[0];
+  cluster.run(30s);
+  EXPECT_EQ(cluster.moves, 1);
+  EXPECT_LT(cluster.slowdown(), 1.2 * its_site);
+  EXPECT_TRUE(cluster.keeps_sites_whole());
+}
+
+}  // namespace
+}  // namespace simclock::cluster
