@@ -9,7 +9,7 @@ namespace simclock {
 
 // Memory in which one process makes an object for itself and for other processes of the same program. It has the same
 // address in all, so the object may hold ordinary containers. Afterwards it can only be read. It needs the worker's
-// `operator new`. See journal/a-workers-share.md.
+// `operator new`. See journal/decisions/cluster/a-workers-share.md.
 class CommonHeap {
  public:
   // The first caller runs `make`, and the others wait for that. Whatever `file` holds is dropped afterwards.

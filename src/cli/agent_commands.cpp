@@ -66,7 +66,8 @@ void add_agent_commands(CLI::App& app) {
   agent.add_option("--data", options->data, "Where to keep records and checkpoints")->type_name("DIR")->required();
   agent.add_option("--key-file", options->key_file, "The cluster's shared key")->type_name("FILE")->required();
   // Gains a quiet agent whose data may lie in a results folder. It is off because a cluster's agent needs its log and a
-  // folder of its own. Only --hosts turns it on. There is no gain to measure. See journal/few-local-hosts.md.
+  // folder of its own. Only --hosts turns it on. There is no gain to measure. See
+  // journal/decisions/engine/few-local-hosts.md.
   agent.add_flag("--local", options->is_local, "One of the agents that --hosts starts")->group("");
   agent.callback([options] {
     cluster::keep_to_one_kind_of_core();

@@ -74,7 +74,7 @@ void calibrate() {
 void add_calibrate_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("calibrate", "Measure this machine, and print a profile for cpu.profile");
   // Gains the workloads' times in place of a profile. It is off and hidden, since only the calibration's own guest
-  // turns it on. There is no gain to measure. See journal/pricing-instructions.md.
+  // turns it on. There is no gain to measure. See journal/decisions/machine/pricing-instructions.md.
   const CLI::Option* workloads = command->add_flag("--workloads")->group("");
   command->callback([workloads] {
     if (*workloads) {

@@ -26,7 +26,8 @@ struct Options {
   Duration from{};
   Duration until = kForever;
   // Gains the stacks of threads that wait, which is no gain to measure. It is off because idle threads fill that
-  // picture; turn it on for a request that is slow though the CPU is not busy. See journal/profiling-by-replay.md.
+  // picture; turn it on for a request that is slow though the CPU is not busy. See
+  // journal/decisions/cluster/profiling-by-replay.md.
   bool off_cpu = false;
   fs::path flame_graph;
   ClusterOptions hosts;

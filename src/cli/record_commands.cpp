@@ -183,7 +183,7 @@ void add_logs(CLI::App& app) {
     // run. There is no gain to measure, and no journal entry.
     bool follow = false;
     // Gains the recorded system calls among the output. It is off because they drown it; turn it on to see what a guest
-    // did between two lines. There is no gain to measure. See journal/stuck-guests.md.
+    // did between two lines. There is no gain to measure. See journal/decisions/engine/stuck-guests.md.
     bool strace = false;
   };
   const auto options = std::make_shared<Options>();

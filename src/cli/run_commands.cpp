@@ -102,7 +102,7 @@ void follow(const fs::path& results, const fs::path& cluster_file, bool detaches
 }
 
 // Gains a run that needs no machine of the user's. It is off because the results then come only with `attach`, and a
-// host has the coordinator's work. Turn it on for a long run. See journal/detached-runs.md.
+// host has the coordinator's work. Turn it on for a long run. See journal/decisions/cluster/detached-runs.md.
 void add_detach_flag(CLI::App& command, bool& detaches) {
   command.add_flag("--detach", detaches, "Print the run's id, and leave the run to the cluster's hosts");
 }
@@ -221,7 +221,8 @@ void add_run(CLI::App& app) {
   // For a study, which books hosts under its runs' ids.
   command.add_option("--id", options->id)->group("");
   // Gains the check that the run's inputs are those of the study's other runs. It is off because a lone run has no
-  // others, and only a study turns it on. There is no gain to measure. See journal/checking-what-guests-read.md.
+  // others, and only a study turns it on. There is no gain to measure. See
+  // journal/decisions/cluster/checking-what-guests-read.md.
   command.add_flag("--of-study", options->is_of_study)->group("");
   options->state.add_to(command);
   command.get_option("--save")->excludes("--detach");

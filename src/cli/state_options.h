@@ -8,7 +8,8 @@
 namespace simclock::cli {
 
 // The flags of `run` that save a state, or go on from one. They gain the time before the state's instant in each later
-// run. They are off because only the user, or a study, knows which runs begin alike. See journal/shared-warm-ups.md.
+// run. They are off because only the user, or a study, knows which runs begin alike. See
+// journal/decisions/study/shared-warm-ups.md.
 class StateOptions {
  public:
   void add_to(CLI::App& run_command);

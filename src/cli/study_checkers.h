@@ -10,7 +10,7 @@
 namespace simclock::cli {
 
 // Sees to it that the same commands have judged all of a study's runs. Nothing tells what a command reads, so no
-// verdict of an earlier command's is kept. See journal/verdicts-and-their-inputs.md.
+// verdict of an earlier command's is kept. See journal/decisions/verdict/verdicts-and-their-inputs.md.
 class StudyCheckers {
  public:
   // `old_scenario_file` is where the study's earlier runs had it.

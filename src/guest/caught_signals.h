@@ -1,7 +1,7 @@
 #pragma once
 
 // When a process that has caught a signal counts as having survived it. See
-// journal/bug-survived-signal-excused-a-death.md.
+// journal/bugs/kernel/bug-survived-signal-excused-a-death.md.
 
 #include <vector>
 

@@ -12,7 +12,7 @@ namespace simclock::guest {
 
 // Names a folder of further notes, through which runs that overlap in time hand their copies on. That gains each run
 // the copying, and its memory. It is off because only a study or `shrink` has such runs, and they turn it on. See
-// journal/cheap-branches.md.
+// journal/decisions/study/cheap-branches.md.
 inline constexpr const char* kCopiesOfOtherRuns = "SIMCLOCK_MAPPED_COPIES";
 
 // A descriptor for the copy that has this checksum, or -1. If there is none, `fill` writes it, or returns false.

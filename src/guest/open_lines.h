@@ -11,7 +11,7 @@ namespace simclock::guest {
 
 // All of a guest's processes share its standard output and error. This passes their writes on, and notes which of them
 // belong together, so that nobody reads one writer's bytes as the rest of another's line. See
-// journal/lines-by-writer.md.
+// journal/decisions/kernel/lines-by-writer.md.
 class OpenLines {
  public:
   // As Sink has them.

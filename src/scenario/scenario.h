@@ -52,7 +52,7 @@ struct QueueSize {
 
 // `jitter`, `loss`, `ecn`, `down`, `reorder` and `duplicate` describe the network under study, and have no gain to
 // measure. They are off so that a link does only what its scenario says. Set them to model such a link, and `ecn` for
-// DCTCP. See journal/reading-scenarios.md.
+// DCTCP. See journal/decisions/scenario/reading-scenarios.md.
 struct LinkSpec {
   Bandwidth bandwidth{10'000'000'000};
   Duration latency = 1us;
@@ -132,7 +132,7 @@ struct Network {
   std::vector<BackgroundLoad> background;
   uint32_t mtu = kEthernetMtu;
   // No guest acts on a packet sooner than this after its NIC has got it, whatever its CPU and its events. So nothing
-  // that a packet causes leaves sooner. See journal/bug-answers-left-before-their-work.md.
+  // that a packet causes leaves sooner. See journal/bugs/verdict/bug-answers-left-before-their-work.md.
   Duration receive_delay = 1800ns;
   // By guest: its container's networks, numbered. Empty if those keep no two guests apart.
   std::vector<std::vector<uint32_t>> container_networks;
@@ -265,7 +265,8 @@ struct Cpu {
   // `free` gains speed, 14% on Corvid against translated code. It is off because computing then takes no time, so a
   // busy server is far too quick; use it where only the network matters. `measured` gains this host's real CPU time for
   // work that the model misprices; that gain was not measured. It is off because the digest does not repeat; use it to
-  // check the model. See journal/translating-always.md and journal/pricing-instructions.md.
+  // check the model. See journal/decisions/machine/translating-always.md and
+  // journal/decisions/machine/pricing-instructions.md.
   Model model = Model::kModelled;
   uint32_t cores = 1;
   uint32_t speed_thousandths = 1000;
@@ -284,7 +285,7 @@ struct Disk {
   Bandwidth bandwidth{8'000'000'000};
   // Unsynced writes older than this survive a kill. That gains Linux's behaviour, which is no gain to measure. It is
   // off so that no result hinges on whether a kill came at 29 s or 31 s. Set it to 30s for a program that relies on
-  // write-back, as ZooKeeper does. See journal/power-loss.md.
+  // write-back, as ZooKeeper does. See journal/decisions/files/power-loss.md.
   Duration writeback = kForever;
   double spread = 0.25;  // The share of `fsync` that is left to chance.
   Duration latency = 80us;
@@ -293,7 +294,8 @@ struct Disk {
   double errors = 0;               // The chance that a request fails.
   bool is_spread_a_fault = false;  // In a run: an event has changed it, so `fault_seed` moves its draws.
   // Torn writes find the stores that lack checksums. They are off because programs that count on ext4's own order, as
-  // many do, then fail for no fault that their users meet. Turn them on to test recovery. See journal/disk-faults.md.
+  // many do, then fail for no fault that their users meet. Turn them on to test recovery. See
+  // journal/decisions/files/disk-faults.md.
   Crash crash = Crash::kExt4;
   // Clean pages gain Linux's behaviour, in which a sync that is tried again succeeds and saves nothing. They are off
   // because the guest must then always keep what it overwrites. Turn them on with `errors`. See the same entry.
@@ -373,19 +375,19 @@ struct Guest {
   std::vector<GuestMount> mounts;  // By path, so each comes before those inside it.
   // Gains a host process for the guest, which guards the others even if the fence fails. It is off because sharing one
   // is 2.0 to 2.5 times as fast, with the same digest. Turn it on to rule out that guests disturb each other. See
-  // journal/one-address-space.md and journal/fencing-loads.md.
+  // journal/decisions/machine/one-address-space.md and journal/decisions/machine/fencing-loads.md.
   bool isolate = false;
   // Gains a core file of each of its processes at that instant, with the same digest. It is off because the files are
   // as large as the processes' memory; the cost was not measured. Set it to look into a hang or a wrong state. See
-  // journal/core-files.md.
+  // journal/decisions/kernel/core-files.md.
   std::optional<Instant> core_at;
   // Shadow's `pcap_enabled` gains a pcap file of its traffic in Shadow's layout. It is off as in Shadow, and makes the
   // whole run's trace `full`; the cost was not measured. Turn it on for scripts that read that file. See
-  // journal/trace-encoding.md.
+  // journal/decisions/records/trace-encoding.md.
   bool captured = false;
   // For a process guest, 0 is no limit. A limit gains Linux's kills for lack of memory, which is no gain to measure. It
   // is off because no size suits every program. Set it to study a machine that runs short, or to contain a leak. See
-  // journal/counting-pages.md.
+  // journal/decisions/machine/counting-pages.md.
   uint64_t memory_bytes = 0;
   std::map<std::string, std::string> sysctl;
   Readiness readiness;
@@ -470,11 +472,11 @@ struct Scenario {
   uint64_t fault_seed = 1;  // For faults that strike by chance. The events have been drawn already.
   // A window gains speed: on 40 hosts, corvid-wan took 7% less time with 100 µs, and 43% less with 1 ms. It is off
   // because packets are then late: 1 ms added 1.4 ms to a round trip. Set it for a run that waits on its hosts and can
-  // bear that error. See journal/slice-sizing.md.
+  // bear that error. See journal/decisions/engine/slice-sizing.md.
   Duration window{};
   // `full` gains payloads and grants. It is off because it stores every byte that is sent, where headers take about 8
   // bytes a packet; its cost was not measured. Turn it on to read a protocol in a pcap file, or to audit the grants.
-  // See journal/trace-encoding.md.
+  // See journal/decisions/records/trace-encoding.md.
   TraceLevel trace = TraceLevel::kHeaders;
   int64_t epoch_seconds = 1'893'456'000;  // CLOCK_REALTIME at the start: 2030-01-01T00:00:00Z.
   bool rewrite_calls = true;              // Nothing reads it. Saved scenarios hold it.

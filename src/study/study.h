@@ -76,7 +76,7 @@ struct Study {
   std::set<std::string> checker_folders;  // Where its checks' commands run, and where the files that they name lie.
   bool names_may_clash = false;           // It is from a release up to 0.3.0.
   // It gains the time of the runs after the first failure. It is off because how often a check fails is a result too.
-  // Turn it on to hunt for one. `resume` does not keep it. See journal/verdicts.md.
+  // Turn it on to hunt for one. `resume` does not keep it. See journal/decisions/verdict/verdicts.md.
   bool stops_on_failure = false;
 
   std::vector<Batch> earlier_batches;

@@ -7,7 +7,7 @@ namespace simclock::tcp {
 namespace {
 
 constexpr uint32_t kMaxBuffer = 6 << 20;
-constexpr uint32_t kWhole = 256;
+constexpr uint32_t kWholeShare = 256;
 constexpr uint32_t kUsualSize = kEthernetMtu - kIpHeaderBytes - kHeaderBytes - kTimestampOptionBytes;
 constexpr uint32_t kPage = 4096;
 
@@ -58,7 +58,7 @@ void ReceiveWindow::apply(const Options& options) {
 }
 
 uint64_t ReceiveWindow::payload_share() const {
-  return std::max(kWhole * segment_size_ / memory_for_segment(segment_size_), 1U);
+  return std::max(kWholeShare * segment_size_ / memory_for_segment(segment_size_), 1U);
 }
 
 // A segment that is joined to the one before it needs no record of its own.
@@ -67,7 +67,7 @@ uint32_t ReceiveWindow::free_beside(Held held) const {
   const uint64_t joined = held.bytes - std::min<uint64_t>(held.bytes, uint64_t{held.records} * segment_size_);
   const uint64_t memory =
       (uint64_t{held.bytes} * memory_for_segment(segment_size_) - joined * kRecordBytes) / segment_size_;
-  return capacity_ - std::min<uint64_t>(memory * payload_share() / kWhole, capacity_);
+  return capacity_ - std::min<uint64_t>(memory * payload_share() / kWholeShare, capacity_);
 }
 
 uint16_t ReceiveWindow::largest_record() const {
@@ -78,10 +78,10 @@ uint16_t ReceiveWindow::largest_record() const {
 
 void ReceiveWindow::make_room_for(uint64_t payload, const Options& options) {
   if (options.receive_buffer == 0) {
-    const uint64_t wanted = payload * kWhole / payload_share();
+    const uint64_t wanted = payload * kWholeShare / payload_share();
     buffer_size_ = std::max<uint64_t>(buffer_size_, std::min<uint64_t>(wanted, kMaxBuffer));
   }
-  capacity_ = std::max<uint32_t>(buffer_size_ * payload_share() / kWhole, buffer_size_ / 2);
+  capacity_ = std::max<uint32_t>(buffer_size_ * payload_share() / kWholeShare, buffer_size_ / 2);
   limit_ = clamped(std::min(capacity_, uint32_t{UINT16_MAX} << scale_), options);
   ramp_ = std::min(ramp_, limit_);
 }

@@ -45,7 +45,7 @@ struct Resumption {
   std::string run;  // Empty for the one in the results folder.
   // --as-new-run gains a way on without a majority of the hosts, which is no gain to measure. It is off because the
   // missing hosts may hold later records, or still be running. Turn it on once they are gone for good. See
-  // journal/two-histories.md.
+  // journal/decisions/cluster/two-histories.md.
   bool as_new_run = false;
   std::function<void(RunSettings&)> adjust = [](RunSettings&) {};
   bool is_by_deputy = false;

@@ -25,7 +25,7 @@ constexpr uint64_t kLeastFreeDisk = 16 << 20;
 static_assert(kLeastFreeDisk < kDiskReserve, "what a checkpoint leaves behind must not keep a host out");
 // For the agent itself; and for each other host, its link and the copying of files both ways.
 constexpr uint64_t kOwnDescriptors = 192;
-constexpr uint64_t kDescriptorsPerHost = 4;
+constexpr uint64_t kDescriptorsToCallAHost = 4;
 
 std::optional<std::string> differing_file(const Facts& facts, const Setup& setup) {
   for (const auto& [file, expected] : setup.fingerprints) {
@@ -201,7 +201,7 @@ std::optional<std::string> objection(const Facts& facts, const Setup& setup) {
   if (facts.build != setup.build) {
     return "it runs a different build of simclock";
   }
-  if (const uint64_t needed = kOwnDescriptors + kDescriptorsPerHost * setup.hosts;
+  if (const uint64_t needed = kOwnDescriptors + kDescriptorsToCallAHost * setup.hosts;
       facts.capacity.descriptors < needed) {
     return fmt::format("it may open only {} file descriptors, and needs {}; raise `ulimit -Hn`",
                        facts.capacity.descriptors, needed);

@@ -12,8 +12,8 @@
 namespace simclock::cluster {
 namespace {
 
-constexpr Duration kAskEvery = 100ms;
-constexpr Duration kTimeToAnswer = 2s;
+constexpr Duration kAskToLeaveEvery = 100ms;
+constexpr Duration kTimeToAnswerADeparture = 2s;
 constexpr Duration kLongestRound = 2min;
 // A coordinator that is there calls a lost host several times in this.
 constexpr Duration kTimeToBeCalled = 3s;
@@ -105,7 +105,7 @@ class Departure {
   // This host may have been away when the run ended or released it.
   bool is_free_by_others(const Seat& seat) {
     const Ledger& own = seat.vote.ledger();
-    Site site({agent_.key(), run_, HostList{own.charter.hosts}.addresses(), kTimeToAnswer});
+    Site site({agent_.key(), run_, HostList{own.charter.hosts}.addresses(), kTimeToAnswerADeparture});
     const Canvass found = canvass_run(site, {});
     const bool is_news = prevails(found.ledger(), own);
     const Ledger& newest = is_news ? found.ledger() : own;
@@ -151,7 +151,7 @@ bool leave_every_run(Agent& agent, Caretakers& caretakers, std::atomic<uint64_t>
     if (count(kBound) == 0) {
       break;
     }
-    std::this_thread::sleep_for(kAskEvery);
+    std::this_thread::sleep_for(kAskToLeaveEvery);
   }
   for (const auto& [run, departure] : departures) {
     if (departure.state() == kStranded) {

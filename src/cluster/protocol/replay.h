@@ -16,7 +16,8 @@ using Shares = std::set<Share>;
 // Workers in one shared memory have no relay to keep what they send. And with only one share, a new plan costs no more.
 inline bool allows_replays(const engine::Plan& plan) { return !plan.shares_memory && plan.neighbours.size() > 1; }
 
-// How an epoch goes on with the workers and the plan of the one before. See journal/replaying-a-lost-host.md.
+// How an epoch goes on with the workers and the plan of the one before. See
+// journal/decisions/cluster/replaying-a-lost-host.md.
 struct Replay {
   std::map<Share, HostId> homes;
   std::optional<Share> lost;  // Only this one goes back to the checkpoint.

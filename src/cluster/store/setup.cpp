@@ -11,7 +11,7 @@
 namespace simclock::cluster {
 namespace {
 
-constexpr std::string_view kKind = "SCSETUP\n";
+constexpr std::string_view kSetupKind = "SCSETUP\n";
 
 }  // namespace
 
@@ -26,15 +26,15 @@ std::map<ContentId, std::string> sources_of_sent_files(const Setup& setup) {
   return sources;
 }
 
-std::string encode_setup(const Setup& setup) { return seal(kKind, compress(encode(setup))); }
+std::string encode_setup(const Setup& setup) { return seal(kSetupKind, compress(encode(setup))); }
 
 std::optional<Setup> decode_setup(std::string_view file) {
-  const auto opened = unseal(kKind, file);
+  const auto opened = unseal(kSetupKind, file);
   return opened ? std::optional(decode_stored<Setup>(decompress(opened->payload), opened->format)) : std::nullopt;
 }
 
 std::optional<uint64_t> setup_checksum(std::string_view file) {
-  const auto opened = unseal(kKind, file);
+  const auto opened = unseal(kSetupKind, file);
   return opened ? std::optional(hash64(as_view(opened->payload))) : std::nullopt;
 }
 

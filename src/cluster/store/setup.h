@@ -23,11 +23,11 @@ struct RunSettings {
   Duration stuck_timeout = 2min;
   // --strace gains a log of these guests' system calls, with the same digest. It is off because each call adds a line
   // to the records; the cost was not measured. Turn it on for a guest that fails or is stuck. See
-  // journal/stuck-guests.md.
+  // journal/decisions/engine/stuck-guests.md.
   std::vector<GuestId> traced_guests;
   // They get guests only while another host is lost, so a run on one host can survive its loss; that gain alone was not
   // measured. There are none by default, as they leave cores idle. List some when runs share a cluster, as a study does
-  // by itself. See journal/sharing-a-cluster.md.
+  // by itself. See journal/decisions/kernel/sharing-a-cluster.md.
   std::vector<HostId> spares;
   Instant stop_at = kNever;  // A study's warm-up takes a checkpoint there, and never goes further.
   uint32_t copies = 2;

@@ -29,7 +29,7 @@ struct Waybill {
 // How a host hears of those that do not write to it. It must still stop when they do, hear their news in time, and know
 // when all are idle. So the hosts form a tree, and each tells its branches one state that stands for every worker on
 // its own side. News and waybills travel in the same messages, and so are never behind that state's clock. See
-// journal/grapevine.md.
+// journal/decisions/engine/grapevine.md.
 class HostTree {
  public:
   // The hosts next to `host` in the tree.

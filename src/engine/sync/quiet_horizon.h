@@ -9,7 +9,8 @@ namespace simclock::engine {
 
 // One worker's horizon, from the earliest time at which each worker can next do anything. Whatever is yet to be sent
 // stems from one of those, and takes at least the shortest chain of lookaheads to get here. So an idle worker holds
-// nobody back, and need not move its clock. All workers must share one memory. See journal/quiet-promises.md.
+// nobody back, and need not move its clock. All workers must share one memory. See
+// journal/decisions/engine/quiet-promises.md.
 class QuietHorizon {
  public:
   QuietHorizon(Exchange& exchange, const Lookaheads& lookaheads, WorkerId worker);

@@ -25,7 +25,7 @@ struct ReplayedDifferently : std::runtime_error {
 
 // The part of a relay whose workers stand in for lost ones. They begin at a checkpoint, and all others are far ahead.
 // It decides what they may know of those others, and checks that they say again all that the lost ones had said, and
-// nothing that those had kept silent about. No I/O. See journal/replaying-a-lost-host.md.
+// nothing that those had kept silent about. No I/O. See journal/decisions/cluster/replaying-a-lost-host.md.
 class StandIn {
  public:
   // From the clock of any other worker at the loss, to an instant at which none of the lost had yet done anything.

@@ -1,5 +1,6 @@
 // Copies folders from one guest to another over the simulated network, as a program inside both. So a copy is made of
-// guests' ordinary state, which checkpoints and replays already hold. See journal/handing-volumes-on.md.
+// guests' ordinary state, which checkpoints and replays already hold. See
+// journal/decisions/scenario/handing-volumes-on.md.
 //
 //   simclock-carrier give FOLDER...
 //   simclock-carrier take [GUEST ADDRESS FOLDER over|for OWN_FOLDER]...

@@ -85,13 +85,15 @@ struct HostOptions {
   bool use_nursery = true;  // False forks the worker itself for every host process, as is done for a large guest.
   // Observes the start of the first hundred, as if learning a working set. That gains a check that an observer
   // changes no result, which is no gain to measure. It is off because it is slow; only tests turn it on. See
-  // journal/single-steps.md.
+  // journal/decisions/machine/single-steps.md.
   bool observe_first_grants = false;
   // Drops them all a few times, as if they had filled their room. That gains a check of a rare path, which is no gain
-  // to measure. It is off because it wastes work; only tests turn it on. See journal/translating-always.md.
+  // to measure. It is off because it wastes work; only tests turn it on. See
+  // journal/decisions/machine/translating-always.md.
   bool forget_translations = false;
   // Changes which process the worker holds at each of the first few chances. That gains a check that a move changes no
-  // result. It is off because it wastes work; only tests turn it on. See journal/which-process-the-worker-holds.md.
+  // result. It is off because it wastes work; only tests turn it on. See
+  // journal/decisions/machine/which-process-the-worker-holds.md.
   bool move_processes_early = false;
 };
 

@@ -2,12 +2,14 @@
 # where translation/ rewrites their programs so that they count their instructions.
 file(GLOB init_sources CONFIGURE_DEPENDS init/*.cpp)
 add_executable(simclock-vm-init ${init_sources} ../kernel/net/inet/name_server.cpp)
+simclock_compile_in_units(simclock-vm-init)
 target_link_libraries(simclock-vm-init PRIVATE simclock_base ext2fs com_err)
 target_link_options(simclock-vm-init PRIVATE -static -s -Wl,--gc-sections)
 
 simclock_library(vm LINKS simclock_kernel)
 file(GLOB translation_sources CONFIGURE_DEPENDS translation/*.cpp)
 target_sources(simclock_vm PRIVATE ${translation_sources})
+simclock_compile_in_units(simclock_vm)
 target_compile_definitions(simclock_vm PRIVATE ASMJIT_STATIC)
 set(init ${CMAKE_CURRENT_BINARY_DIR}/simclock-vm-init)
 set_source_files_properties(init_image.S PROPERTIES OBJECT_DEPENDS ${init} COMPILE_DEFINITIONS INIT_PATH="${init}")

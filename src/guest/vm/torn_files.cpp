@@ -3,7 +3,7 @@
 namespace simclock::vm {
 namespace {
 
-constexpr uint64_t kSector = DiskFile::kSectorBytes;
+constexpr uint64_t kTornSector = DiskFile::kSectorBytes;
 
 }  // namespace
 
@@ -28,9 +28,9 @@ void TornFiles::add_extent(uint64_t first_sector, const simclock_sectors& place)
 }
 
 void TornFiles::add_page(uint64_t first_sector, ByteView bytes) {
-  for (uint64_t index = 0; index < bytes.size() / kSector; ++index) {
+  for (uint64_t index = 0; index < bytes.size() / kTornSector; ++index) {
     if (keeps(first_sector + index)) {
-      keep(first_sector + index, bytes.subspan(index * kSector, kSector));
+      keep(first_sector + index, bytes.subspan(index * kTornSector, kTornSector));
     }
   }
 }
@@ -46,7 +46,7 @@ bool TornFiles::keeps(uint64_t sector) const {
 }
 
 void TornFiles::keep(uint64_t first_sector, ByteView bytes) {
-  if (const uint64_t offset = first_sector * kSector; offset < file_.size) {
+  if (const uint64_t offset = first_sector * kTornSector; offset < file_.size) {
     bytes = bytes.first(std::min<uint64_t>(bytes.size(), file_.size - offset));
     kept_ += as_text(bytes_of(KeptSectors{file_.inode, file_.generation, offset, bytes.size()}));
     kept_ += as_text(bytes);

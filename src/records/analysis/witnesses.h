@@ -22,7 +22,7 @@ struct SavedRun;
 using Heard = std::map<GuestId, std::map<uint32_t, Instant>>;
 
 // A check must have heard from its clients, or have seen them run to their end. This knows who they are, and how each
-// ended. See journal/who-is-a-witness.md.
+// ended. See journal/decisions/verdict/who-is-a-witness.md.
 class Witnesses {
  public:
   Witnesses(const SavedRun& run, const scenario::Scenario& scenario);

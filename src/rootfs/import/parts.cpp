@@ -13,7 +13,7 @@ namespace fs = std::filesystem;
 // Registries take no larger manifest.
 constexpr int64_t kLargestDocument = 4 << 20;
 constexpr size_t kMostBytesOfDocuments = 256 << 20;
-constexpr int kMostLinks = 8;
+constexpr int kMostLinksToAPart = 8;
 
 std::string tidy(const fs::path& name) { return name.lexically_normal().relative_path(); }
 
@@ -65,7 +65,7 @@ void Parts::survey_archive() {
 std::map<std::string, Parts::Member>::const_iterator Parts::find_member(const std::string& name) const {
   auto member = members_.find(tidy(name));
   for (int links = 0; member != members_.end() && !member->second.link.empty(); ++links) {
-    member = links < kMostLinks ? members_.find(member->second.link) : members_.end();
+    member = links < kMostLinksToAPart ? members_.find(member->second.link) : members_.end();
   }
   return member;
 }

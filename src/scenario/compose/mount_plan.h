@@ -8,7 +8,7 @@
 namespace simclock::scenario::compose {
 
 // Works out what each mount of the project begins with, and gives the guests their `mounts`. Call it once the services
-// have their images, and their mounts their givers. See journal/services-as-containers.md.
+// have their images, and their mounts their givers. See journal/decisions/scenario/services-as-containers.md.
 void plan_mounts(std::span<Service> services, KeyRules& rules);
 
 }  // namespace simclock::scenario::compose

@@ -55,7 +55,7 @@ void translate_health(Service& service, const rootfs::Config::Health& of_image, 
   add_time("start_period", "start_period", of_image.start_period, 0s);
   add_time("start_interval", "start_interval", of_image.start_interval, 5s);
   // Docker's default of 3 would make a race of a short `interval`, so there is a limit only if one is given. See
-  // journal/translating-compose.md.
+  // journal/decisions/scenario/translating-compose.md.
   const int64_t given = own ? own->integer_or("retries", 0, 0, INT32_MAX) : 0;
   if (const int64_t retries = given > 0 ? given : of_image.retries; retries > 0) {
     ready.children.push_back(text_node(find("retries").value_or(source), "retries", std::to_string(retries)));

@@ -32,7 +32,7 @@ bool is_bare_template(const DocumentNode& key, const DocumentNode& value) {
 
 // Inside [] or {}, libyaml takes a : or ? that starts a word for punctuation, as YAML 1.1 does, and so refuses
 // [--listen, :8080]. It is shown stand-ins there: two of the noncharacters that Unicode keeps for a program's own use.
-// See journal/bug-input-was-misread.md.
+// See journal/bugs/scenario/bug-input-was-misread.md.
 class LeadingMarks {
  public:
   explicit LeadingMarks(std::string& text) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// Mounts that begin as a copy of another guest's folder. See journal/handing-volumes-on.md.
+// Mounts that begin as a copy of another guest's folder. See journal/decisions/scenario/handing-volumes-on.md.
 
 #include <string>
 #include <vector>

@@ -125,7 +125,8 @@ class PutOffCount final : public Timer {
 };
 
 // A count takes several lookaheads of a data centre, so every worker waits for it. Those of servers that mostly wait
-// are therefore made at the same instants in all guests, and so side by side. See journal/the-critical-path.md.
+// are therefore made at the same instants in all guests, and so side by side. See
+// journal/decisions/engine/the-critical-path.md.
 bool put_off_count(Process& process, Duration least_gap) {
   PageAccount& account = process.pages;
   Kernel& kernel = process.kernel();

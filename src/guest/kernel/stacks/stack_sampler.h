@@ -10,7 +10,7 @@
 namespace simclock::kernel {
 
 // For `profile`: decides whose stack is taken when, and what it weighs. It has no timer and draws none of the guest's
-// numbers, so the guest does just what it did without it. See journal/profiling-by-replay.md.
+// numbers, so the guest does just what it did without it. See journal/decisions/cluster/profiling-by-replay.md.
 class StackSampler {
  public:
   StackSampler(Kernel& kernel, const RestingThreads& resting, const scenario::Sampling& span);

@@ -55,7 +55,7 @@ SyscallResult change_poll(Thread&, RingRequest& request) {
   return 0;
 }
 
-Status read_timeout(Thread&, RingRequest& request) {
+Status prepare_timeout(Thread&, RingRequest& request) {
   const io_uring_sqe& entry = request.entry;
   TRY(check_flags(entry.timeout_flags, IORING_TIMEOUT_ABS | IORING_TIMEOUT_CLOCK_MASK | IORING_TIMEOUT_ETIME_SUCCESS));
   if (entry.len != 1 || (entry.timeout_flags & IORING_TIMEOUT_CLOCK_MASK) == IORING_TIMEOUT_CLOCK_MASK ||
@@ -182,7 +182,7 @@ void add_control_operations(Operations& table) {
   table[IORING_OP_NOP] = {do_nothing};
   table[IORING_OP_POLL_ADD] = {poll, check_poll, Operation::kNeedsFile};
   table[IORING_OP_POLL_REMOVE] = {change_poll};
-  table[IORING_OP_TIMEOUT] = table[IORING_OP_LINK_TIMEOUT] = {time_out, read_timeout};
+  table[IORING_OP_TIMEOUT] = table[IORING_OP_LINK_TIMEOUT] = {time_out, prepare_timeout};
   table[IORING_OP_TIMEOUT_REMOVE] = {change_timeout, read_timeout_change};
   table[IORING_OP_ASYNC_CANCEL] = {cancel};
   table[IORING_OP_PROVIDE_BUFFERS] = {provide_buffers};

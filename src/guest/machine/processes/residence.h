@@ -14,7 +14,8 @@ struct HostProcess;
 
 // Reckons which of a guest's processes the worker should hold. There it needs no pass of the turn, but its code is
 // slower if it has low memory, which is then displaced. A process moves only once staying has cost several times what
-// the move does, so no pattern of work can make the moves add much. See journal/which-process-the-worker-holds.md.
+// the move does, so no pattern of work can make the moves add much. See
+// journal/decisions/machine/which-process-the-worker-holds.md.
 class Residence {
  public:
   // There and back, with what it does to the TLB.

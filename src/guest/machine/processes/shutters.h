@@ -2,7 +2,7 @@
 
 // Code that runs in place has no Fence. It has a host process of its own, but that shares memory with the worker and
 // with other guests' processes. Such memory is therefore shut while the guest runs, and opens when we next use it.
-// See journal/bug-measured-stores-changed-other-guests.md.
+// See journal/bugs/machine/bug-measured-stores-changed-other-guests.md.
 
 #include <cstdint>
 

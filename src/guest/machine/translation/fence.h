@@ -11,7 +11,8 @@
 namespace simclock::machine::translation {
 
 // Where the running space may load and store. Its host process also holds other guests and the worker, so the host
-// would let a wild pointer through. Translated code therefore looks here first. See journal/fencing-loads.md.
+// would let a wild pointer through. Translated code therefore looks here first. See
+// journal/decisions/machine/fencing-loads.md.
 class Fence {
  public:
   static constexpr int kStepBits = 29;

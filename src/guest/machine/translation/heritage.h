@@ -3,7 +3,7 @@
 // Hands a worker's translations on to later workers of the same build on the same machine, through the file that
 // $SIMCLOCK_TRANSLATIONS names. That gains the time of translating, which is a large part of a short run. It is off
 // because only a study or `shrink` knows that like runs will follow, and they turn it on. See
-// journal/cheap-branches.md.
+// journal/decisions/study/cheap-branches.md.
 
 #include <cstddef>
 

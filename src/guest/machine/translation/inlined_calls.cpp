@@ -1,4 +1,4 @@
-// Translator's part that chooses which calls to inline. See journal/inlining-calls.md.
+// Translator's part that chooses which calls to inline. See journal/decisions/machine/inlining-calls.md.
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>

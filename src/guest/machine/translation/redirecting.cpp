@@ -1,4 +1,5 @@
-// Emitter's part for instructions that reach low memory, which may be displaced. See journal/sharing-low-addresses.md.
+// Emitter's part for instructions that reach low memory, which may be displaced. See
+// journal/decisions/machine/sharing-low-addresses.md.
 
 #include <span>
 

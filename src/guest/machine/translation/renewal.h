@@ -8,7 +8,7 @@ namespace simclock::machine::translation {
 
 // Decides when to drop all translations although there is room. Code lies in the order in which it first ran, so a
 // server's requests go through what its start has left, a line here and a line there. Translated afresh, they run
-// straight through code that lies together. See journal/renewing-translations.md.
+// straight through code that lies together. See journal/decisions/machine/renewing-translations.md.
 class Renewal {
  public:
   // For the next generation of translations.

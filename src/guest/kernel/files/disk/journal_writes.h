@@ -10,7 +10,7 @@ namespace simclock::kernel {
 
 // When the journal's commits are on their way to the disk. Linux lets nobody change a block while the journal is
 // writing it, and nearly every write changes its file's inode. That is why a write can wait behind a sync, for as long
-// as a request takes to get through the disk's queue. See journal/bug-writes-never-waited-for-a-sync.md.
+// as a request takes to get through the disk's queue. See journal/bugs/files/bug-writes-never-waited-for-a-sync.md.
 class JournalWrites {
  public:
   // For a commit that ends with a flush at `flushed`. Commits go one at a time, and those that share a flush are one.

@@ -6,7 +6,7 @@
 namespace simclock::kernel {
 namespace {
 
-constexpr SummedBlock kZeros{};
+constexpr SummedBlock kBlockOfZeros{};
 
 // Blocks that were lately used in part. They are found by their sums, so none is ever out of date.
 struct CachedBlock {
@@ -59,7 +59,7 @@ bool SummedFile::read_within_block(uint64_t offset, MutableByteView bytes) const
     }
     cached.sum = sum;
   }
-  std::copy_n((sum == 0 ? kZeros : cached.bytes).begin() + offset % kSummedBytes, bytes.size(), bytes.begin());
+  std::copy_n((sum == 0 ? kBlockOfZeros : cached.bytes).begin() + offset % kSummedBytes, bytes.size(), bytes.begin());
   return true;
 }
 

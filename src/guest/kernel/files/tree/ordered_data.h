@@ -21,8 +21,8 @@ class RegularFile;
 //
 // A sync may fail, or end after a later one. So nothing counts as saved until `save` or `note_saved` says so.
 //
-// What Linux would write by itself, for its age or for lack of memory, does not count: see journal/power-loss.md.
-// It is on its volume's list while a sync may have something of it to save.
+// What Linux would write by itself, for its age or for lack of memory, does not count: see
+// journal/decisions/files/power-loss.md. It is on its volume's list while a sync may have something of it to save.
 class OrderedData
     : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
