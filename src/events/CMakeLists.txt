@@ -1,2 +1,2 @@
 # The worker links it, and RE2's archive spares each worker a library to load.
-simclock_library(events LINKS simclock_base libre2.a)
+simclock_library(events LINKS simclock_base static_re2)

@@ -45,7 +45,7 @@ std::optional<OutcomeNote> OutcomeNote::parse(std::string_view note) {
   uint32_t track = 0;
   uint32_t rank = 0;
   std::string name;
-  if (!RE2::FullMatch(note, kForm, &track, &rank, &name) || std::ranges::count(kNames, name) == 0) {
+  if (!RE2::FullMatch(std::string(note), kForm, &track, &rank, &name) || std::ranges::count(kNames, name) == 0) {
     return std::nullopt;
   }
   return OutcomeNote{{track - 1, rank}, static_cast<Outcome>(std::ranges::find(kNames, name) - kNames.begin())};

@@ -69,7 +69,7 @@ struct Common {
 };
 
 const Common& read_job() {
-  std::ifstream encoded(fmt::format("/proc/self/fd/{}", kJobFile));
+  std::ifstream encoded(fmt::format("/proc/self/fd/{}", int{kJobFile}));
   return CommonHeap::make_once<Common>(FileDescriptor(kJobFile), [&] { return Common(encoded); });
 }
 

@@ -1,6 +1,8 @@
 #include "guest/kernel/uring/resources.h"
 
+#include <array>
 #include <bit>
+#include <cstddef>
 
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
@@ -164,8 +166,10 @@ Result<uint32_t> ProvidedBuffers::remove(uint16_t group, uint32_t most) {
 }
 
 Status ProvidedBuffers::add_ring(Thread& thread, const io_uring_buf_reg& ring) {
-  // Later kernels have flags in the padding.
-  if (ring.pad != 0 || ring.ring_addr % machine::kPageSize != 0 || !std::has_single_bit(ring.ring_entries) ||
+  // Later kernels have flags in the padding after the group, and their headers give it another name.
+  const uint16_t padding =
+      std::bit_cast<std::array<uint16_t, sizeof ring / 2>>(ring)[offsetof(io_uring_buf_reg, bgid) / 2 + 1];
+  if (padding != 0 || ring.ring_addr % machine::kPageSize != 0 || !std::has_single_bit(ring.ring_entries) ||
       ring.ring_entries >= kBufferIds) {
     return Errno{EINVAL};
   }
