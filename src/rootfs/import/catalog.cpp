@@ -77,7 +77,7 @@ struct Catalog {
   void add(const fs::path& path) {
     const Parts parts(path);
     if (!has_manifests(parts)) {
-      if (fs::is_directory(path)) {
+      if (!parts.has_layers()) {
         by_file.push_back({stem_of(path), {path}, fs::canonical(path)});
       }
       return;

@@ -124,6 +124,11 @@ class Packer {
     return writer_.finish(tree_.index(), "{}");
   }
 
+  ContentId pack_tar(const fs::path& tar) {
+    add_layer(stream_of(tar), "", "");
+    return writer_.finish(tree_.index(), "{}");
+  }
+
  private:
   void add_layer(Stream stored, const std::string& stored_digest, const std::string& plain_digest) {
     DigestCheck as_stored(stored_digest, std::move(stored));
@@ -195,15 +200,13 @@ ContentId pack_image(const Origin& origin, const fs::path& file, const fs::path&
     parts.prepare_to_open(scratch);
     return Packer(file).pack_layers(parts, manifest);
   }
-  if (!fs::is_directory(origin.path)) {
-    throw InputError(
-        "it has neither manifest.json nor oci-layout, so it is not from `docker save` and is no OCI archive; if it "
-        "holds a root file system, unpack it and name the folder");
+  if (parts.has_layers()) {
+    throw InputError("it has layers, but neither manifest.json nor oci-layout says which of them make the image");
   }
   if (!origin.name.empty()) {
     throw InputError(fmt::format("it is a root file system, so it holds no image '{}'", origin.name));
   }
-  return Packer(file).pack_folder(origin.path);
+  return fs::is_directory(origin.path) ? Packer(file).pack_folder(origin.path) : Packer(file).pack_tar(origin.path);
 }
 
 }  // namespace simclock::rootfs

@@ -1,6 +1,9 @@
 #include "rootfs/import/parts.h"
 
 #include <fcntl.h>
+#include <re2/re2.h>
+
+#include <algorithm>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
@@ -74,6 +77,11 @@ bool Parts::has(const std::string& name) const {
   std::error_code absent;
   return is_folder_ ? !tidy(name).starts_with("..") && fs::is_regular_file(path_ / tidy(name), absent)
                     : find_member(name) != members_.end();
+}
+
+bool Parts::has_layers() const {
+  static const RE2 kLayer(R"(blobs/sha256/[0-9a-f]{64}|[0-9a-f]{64}(/layer)?\.tar)");
+  return std::ranges::any_of(members_, [](const auto& member) { return RE2::FullMatch(member.first, kLayer); });
 }
 
 std::string Parts::document(const std::string& name) const {

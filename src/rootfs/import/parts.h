@@ -15,6 +15,8 @@ class Parts {
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] bool has(const std::string& name) const;
+  // Whether an archive has members where images keep their layers, which no root file system has.
+  [[nodiscard]] bool has_layers() const;
   // For a small part that holds JSON.
   [[nodiscard]] std::string document(const std::string& name) const;
   [[nodiscard]] Stream open(const std::string& name) const;

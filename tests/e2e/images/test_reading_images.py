@@ -9,7 +9,7 @@ import tarfile
 
 import pytest
 
-from support.images import busybox_layer, convert, file, folder, hard_link, link, make_layout, member, unpack
+from support.images import busybox_layer, convert, file, folder, hard_link, link, make_layout, member, tar_of, unpack
 
 LOWER = [
     *map(folder, ["app", "app/gone", "app/opaque", "app/opaque/both", "app/becomes-file", "real"]),
@@ -150,8 +150,37 @@ def test_what_is_no_image_is_refused_with_advice(simclock):
     assert "save one with `docker save" in refusal(simclock, "redis:7")
     (simclock.folder / "notes").write_text("no archive\n" * 100)
     assert "is no tar archive" in refusal(simclock, "notes")
-    subprocess.run(["tar", "cf", "plain.tar", "notes"], check=True)
-    assert "unpack it and name the folder" in refusal(simclock, "plain.tar")
+    layout = make_layout(simclock, busybox_layer())
+    subprocess.run(["tar", "cf", "layers.tar", "-C", layout, "blobs"], check=True)
+    assert "it has layers, but neither manifest.json nor oci-layout" in refusal(simclock, "layers.tar")
+
+
+def root_file_system(prefix):
+    """As the examples' make-image scripts give it, with `./`, or as `docker export` does, with no prefix."""
+    null = member("dev/null", tarfile.CHRTYPE, 0o666)
+    own = [file("home/app/word", "one", 0o600, (70, 71)), hard_link("home/again", prefix + "home/app/word")]
+    members = [*busybox_layer(), folder("dev"), null, folder("proc"), folder("sys"), file("manifest.json", "{}"), *own]
+    for info, _ in members:
+        info.name = prefix + info.name
+    return tar_of([folder("./")] * bool(prefix) + members)
+
+
+@pytest.mark.parametrize("prefix, pack", [("./", bytes), ("", bytes), ("./", gzip.compress)])
+def test_a_tar_of_a_root_file_system_is_an_image(simclock, prefix, pack):
+    (images := simclock.folder / "images").mkdir()
+    (images / "store.tar").write_bytes(pack(root_file_system(prefix)))
+    command = "stat -c '%u:%g %a %h %s' /home/again"
+    assert (
+        simclock.run({"duration": "5s", "guests": {"box": {"image": "images/store.tar", "run": command}}}).stdout("box")
+        == "70:71 600 2 3\n"
+    )
+    project = {"services": {"box": {"image": "store", "command": command}}, "x-simclock": {"duration": "5s"}}
+    assert simclock.run(project, images=images).stdout("box") == "70:71 600 2 3\n"
+
+
+def test_a_tar_of_a_root_file_system_that_was_cut_short_is_refused(simclock):
+    (simclock.folder / "cut.tar").write_bytes(root_file_system("./")[:100_000])
+    assert "cut.tar: " in refusal(simclock, "cut.tar")
 
 
 def test_an_image_that_holds_a_clusters_key_is_refused(simclock):
