@@ -158,7 +158,10 @@ def test_what_is_no_image_is_refused_with_advice(simclock):
 def root_file_system(prefix):
     """As the examples' make-image scripts give it, with `./`, or as `docker export` does, with no prefix."""
     null = member("dev/null", tarfile.CHRTYPE, 0o666)
-    own = [file("home/app/word", "one", 0o600, (70, 71)), hard_link("home/again", prefix + "home/app/word")]
+    own = [
+        file("home/app/word", "one", 0o600, (70, 71)),
+        member("home/again", tarfile.LNKTYPE, 0o600, (70, 71), prefix + "home/app/word"),
+    ]
     members = [*busybox_layer(), folder("dev"), null, folder("proc"), folder("sys"), file("manifest.json", "{}"), *own]
     for info, _ in members:
         info.name = prefix + info.name
