@@ -1,4 +1,4 @@
-simclock_library(kernel RECURSE LINKS simclock_guest simclock_machine simclock_rootfs simclock_tcp)
+simclock_library(kernel RECURSE LINKS simclock_devices simclock_machine simclock_rootfs simclock_tcp)
 # The names of the system calls, from Linux's own header.
 find_file(SYSCALL_NUMBERS asm/unistd_64.h REQUIRED)
 file(STRINGS ${SYSCALL_NUMBERS} names REGEX "^#define __NR_")

@@ -35,7 +35,7 @@ void Board::give_disk(const scenario::Disk& settings) {
 }
 
 void Board::change_disk(Instant at, const scenario::Disk& settings) {
-  if (kernel::Retiming retiming = disk_queue_.change(at, settings); retiming.moves_any()) {
+  if (devices::Retiming retiming = disk_queue_.change(at, settings); retiming.moves_any()) {
     disk_statistics_.follow(at, retiming);
     disk_faults_.follow(retiming);
     untold_retimings_.push_back(std::move(retiming));
@@ -242,7 +242,7 @@ void Board::serve() {
 
 void Board::transfer(uint64_t bytes, ByteView written) {
   const Instant answered = disk_queue_.transfer(now(), bytes);
-  using Statistics = kernel::DiskStatistics;
+  using Statistics = devices::DiskStatistics;
   disk_statistics_.add(written.empty() ? Statistics::kRead : Statistics::kWrite, now(), answered, bytes);
   const simclock_reply_kind outcome = disk_outcome();
   if (!written.empty() && outcome == SIMCLOCK_GO) {
@@ -254,7 +254,7 @@ void Board::transfer(uint64_t bytes, ByteView written) {
 void Board::flush() {
   const simclock_reply_kind outcome = disk_outcome();
   const Instant answered = disk_queue_.flush(now());
-  disk_statistics_.add(kernel::DiskStatistics::kFlush, now(), answered, 0);
+  disk_statistics_.add(devices::DiskStatistics::kFlush, now(), answered, 0);
   if (outcome == SIMCLOCK_GO) {
     disk_faults_.note_flush(now(), answered);
   }
@@ -262,7 +262,7 @@ void Board::flush() {
 }
 
 void Board::retime(Instant given) {
-  for (const kernel::Retiming& retiming : untold_retimings_) {
+  for (const devices::Retiming& retiming : untold_retimings_) {
     retiming.apply_to(given);
   }
   kernel_->reply({.time = to_uptime(given)});

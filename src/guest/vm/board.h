@@ -5,10 +5,10 @@
 #include <optional>
 
 #include "base/packet.h"
+#include "guest/devices/disk_queue.h"
+#include "guest/devices/disk_statistics.h"
+#include "guest/devices/uplink.h"
 #include "guest/guest.h"
-#include "guest/kernel/files/disk/disk_queue.h"
-#include "guest/kernel/files/disk/disk_statistics.h"
-#include "guest/kernel/net/ip/uplink.h"
 #include "guest/vm/init/protocol.h"
 #include "guest/vm/kernel_prices.h"
 #include "guest/vm/thread_prices.h"
@@ -38,7 +38,7 @@ class Board {
     ~Listener() = default;
   };
 
-  Board(VmFolder::Boot boot, GuestId id, kernel::Uplink& uplink, Listener& listener)
+  Board(VmFolder::Boot boot, GuestId id, devices::Uplink& uplink, Listener& listener)
       : kernel_(std::move(boot.kernel)),
         translator_(std::move(boot.translator)),
         files_(std::move(boot.files)),
@@ -120,11 +120,11 @@ class Board {
   FileServer files_;
   DiskFile& disk_;
   DiskFaults& disk_faults_;
-  kernel::DiskQueue disk_queue_;
-  kernel::DiskStatistics disk_statistics_;
-  std::vector<kernel::Retiming> untold_retimings_;
+  devices::DiskQueue disk_queue_;
+  devices::DiskStatistics disk_statistics_;
+  std::vector<devices::Retiming> untold_retimings_;
   GuestId id_;
-  kernel::Uplink& uplink_;
+  devices::Uplink& uplink_;
   Listener& listener_;
   simclock_request latest_{};
   std::optional<ThreadPrices> prices_;

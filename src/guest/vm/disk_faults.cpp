@@ -51,7 +51,7 @@ void DiskFaults::note_flush(Instant now, Instant answered) {
   }
 }
 
-void DiskFaults::follow(const kernel::Retiming& retiming) {
+void DiskFaults::follow(const devices::Retiming& retiming) {
   for (Write& write : writes_) {
     retiming.apply_to(write.answered, write.saved_at);
   }

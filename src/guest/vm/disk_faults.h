@@ -2,8 +2,8 @@
 
 #include <deque>
 
+#include "guest/devices/retiming.h"
 #include "guest/disk_faults.h"
-#include "guest/kernel/files/disk/retiming.h"
 #include "guest/kernel/files/storage/ranges.h"
 #include "guest/vm/disk_file.h"
 
@@ -21,7 +21,7 @@ class DiskFaults {
   // Just before they are written.
   void note_write(const simclock_sectors& sectors, Instant now, Instant answered);
   void note_flush(Instant now, Instant answered);
-  void follow(const kernel::Retiming& retiming);
+  void follow(const devices::Retiming& retiming);
 
   // Undoes the unsaved sectors that a power loss does not keep, and returns those that it does.
   kernel::FileRanges tear(const guest::Tear& tear, Instant at);

@@ -169,7 +169,7 @@ VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, const kernel::NameSe
                      LowerTree(id_, etc_files(id_, guest)), std::move(kept_sectors)),
           disk_,
           disk_faults_,
-          kernel::DiskQueue(scenario::Disk{}, Random(seed, "disk"), guest::FaultDice("disk " + life))};
+          devices::DiskQueue(scenario::Disk{}, Random(seed, "disk"), guest::FaultDice("disk " + life))};
 }
 
 }  // namespace simclock::vm

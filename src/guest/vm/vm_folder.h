@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "guest/kernel/files/disk/disk_queue.h"
+#include "guest/devices/disk_queue.h"
 #include "guest/kernel/net/inet/name_server.h"
 #include "guest/vm/disk_faults.h"
 #include "guest/vm/disk_file.h"
@@ -26,7 +26,7 @@ class VmFolder {
     FileServer files;
     DiskFile& disk;
     DiskFaults& disk_faults;
-    kernel::DiskQueue disk_queue;
+    devices::DiskQueue disk_queue;
   };
 
   explicit VmFolder(GuestId id);

@@ -579,7 +579,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   scenario::GuestSettings settings_;
   kernel::NameServer::State names_{spec_.dns};
   kernel::Services services_;
-  kernel::Uplink uplink_;
+  devices::Uplink uplink_;
   VmFolder folder_;
   InputLog log_;
   std::unique_ptr<Board> board_;  // While the power is on.

@@ -60,7 +60,7 @@ void Disk::InFlight::forget_answered(Instant now) {
   requests_.remove_if([&](const auto& request) { return request.second <= now; });
 }
 
-void Disk::InFlight::follow(const Retiming& retiming) {
+void Disk::InFlight::follow(const devices::Retiming& retiming) {
   for (auto& [pages, answered] : requests_) {
     retiming.apply_to(answered);
   }
@@ -105,7 +105,7 @@ void Disk::make_way_for_processes() {
 }
 
 void Disk::change(const scenario::Disk& settings) {
-  Retiming retiming = queue_.change(kernel_.now(), settings);
+  devices::Retiming retiming = queue_.change(kernel_.now(), settings);
   if (!retiming.moves_any()) {
     return;
   }
@@ -149,7 +149,7 @@ Instant Disk::advance(DiskWork& work) {
   }
   if (std::exchange(work.flush, false)) {
     work.flushed = queue_.flush(kernel_.now());
-    statistics.add(DiskStatistics::kFlush, kernel_.now(), work.flushed, 0);
+    statistics.add(devices::DiskStatistics::kFlush, kernel_.now(), work.flushed, 0);
     if (work.commits) {
       journal_writes_.add(kernel_.now(), queue_.drained_at(), settings().latency, work.flushed);
     }
@@ -187,8 +187,8 @@ void Disk::submit_one(DiskWork& work) {
     const uint64_t bytes = std::min(work.direct_bytes, Pages::kPerGroup * Pages::kBytesEach);
     work.direct_bytes -= bytes;
     if (!work.direct_bytes_are_read) {
-      spend_time(work, DiskStatistics::kWrite, bytes);
-    } else if (!transfer(work, DiskStatistics::kRead, bytes)) {
+      spend_time(work, devices::DiskStatistics::kWrite, bytes);
+    } else if (!transfer(work, devices::DiskStatistics::kRead, bytes)) {
       fail(work);
     }
   } else {
@@ -204,14 +204,14 @@ bool Disk::will_fail_direct_write(uint64_t bytes) {
   return fails;
 }
 
-Instant Disk::spend_time(DiskWork& work, DiskStatistics::Kind kind, uint64_t bytes) {
+Instant Disk::spend_time(DiskWork& work, devices::DiskStatistics::Kind kind, uint64_t bytes) {
   const Instant answered = queue_.transfer(kernel_.now(), bytes);
   statistics.add(kind, kernel_.now(), answered, bytes);
   work.answered = std::max(work.answered, answered);
   return answered;
 }
 
-std::optional<Instant> Disk::transfer(DiskWork& work, DiskStatistics::Kind kind, uint64_t bytes) {
+std::optional<Instant> Disk::transfer(DiskWork& work, devices::DiskStatistics::Kind kind, uint64_t bytes) {
   const Instant answered = spend_time(work, kind, bytes);
   return queue_.fails() ? std::nullopt : std::optional(answered);
 }
@@ -223,7 +223,8 @@ bool Disk::write(DiskWork& work, Pages run) {
   }
   started_.remove(run);
   refused_.remove(run);
-  const std::optional<Instant> answered = transfer(work, DiskStatistics::kWrite, run.count() * Pages::kBytesEach);
+  const std::optional<Instant> answered =
+      transfer(work, devices::DiskStatistics::kWrite, run.count() * Pages::kBytesEach);
   if (answered) {
     writes_.add(kernel_.now(), run, *answered);
   } else if (kernel_.spec().disk.failed_sync == scenario::Disk::FailedSync::kClean) {
@@ -281,7 +282,8 @@ void Disk::read(DiskWork& work) {
     if (Thread* reader = kernel_.processes().find_thread(work.reader)) {
       count_io(*reader, kBytesFromDisk, absent.count() * Pages::kBytesEach);
     }
-    const std::optional<Instant> answered = transfer(work, DiskStatistics::kRead, absent.count() * Pages::kBytesEach);
+    const std::optional<Instant> answered =
+        transfer(work, devices::DiskStatistics::kRead, absent.count() * Pages::kBytesEach);
     if (!answered) {
       return fail(work);
     }

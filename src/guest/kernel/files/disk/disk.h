@@ -7,9 +7,9 @@
 #include <utility>
 #include <vector>
 
+#include "guest/devices/disk_queue.h"
+#include "guest/devices/disk_statistics.h"
 #include "guest/kernel/core/timer.h"
-#include "guest/kernel/files/disk/disk_queue.h"
-#include "guest/kernel/files/disk/disk_statistics.h"
 #include "guest/kernel/files/disk/disk_work.h"
 #include "guest/kernel/files/disk/journal_writes.h"
 #include "guest/kernel/files/disk/page_cache.h"
@@ -66,8 +66,8 @@ class Disk final : private Timer {
   [[nodiscard]] uint32_t power_losses() const { return power_losses_; }
 
   PageCache cache;
-  DiskStatistics statistics;       // Since the last boot.
-  uint64_t most_locked_bytes = 0;  // What was last counted, and all that may have been locked since.
+  devices::DiskStatistics statistics;  // Since the last boot.
+  uint64_t most_locked_bytes = 0;      // What was last counted, and all that may have been locked since.
   uint64_t major_faults = 0;
   PageSet with_data;  // The rest of a file is holes, which take no time to read.
   PageSet allocated;
@@ -85,7 +85,7 @@ class Disk final : private Timer {
    public:
     void add(Instant now, Pages pages, Instant answered);
     void forget_answered(Instant now);
-    void follow(const Retiming& retiming);
+    void follow(const devices::Retiming& retiming);
     [[nodiscard]] Instant last_answer_for(Pages pages) const;
 
    private:
@@ -98,8 +98,8 @@ class Disk final : private Timer {
   void start_background();
   void submit_one(DiskWork& work);
   // Gives the instant of the answer, unless the request fails.
-  Instant spend_time(DiskWork& work, DiskStatistics::Kind kind, uint64_t bytes);
-  std::optional<Instant> transfer(DiskWork& work, DiskStatistics::Kind kind, uint64_t bytes);
+  Instant spend_time(DiskWork& work, devices::DiskStatistics::Kind kind, uint64_t bytes);
+  std::optional<Instant> transfer(DiskWork& work, devices::DiskStatistics::Kind kind, uint64_t bytes);
   // False if the work must stop, since the request has failed.
   bool write(DiskWork& work, Pages run);
   void write_started();
@@ -109,9 +109,10 @@ class Disk final : private Timer {
   void read(DiskWork& work);
 
   Kernel& kernel_;
-  DiskQueue queue_;
-  std::vector<Retiming> retimings_;  // Work is kept by whoever waits for it, and hears of these at its next turn.
-  InFlight reads_;                   // Their pages are in the cache already.
+  devices::DiskQueue queue_;
+  std::vector<devices::Retiming>
+      retimings_;   // Work is kept by whoever waits for it, and hears of these at its next turn.
+  InFlight reads_;  // Their pages are in the cache already.
   InFlight writes_;
   JournalWrites journal_writes_;
   std::list<DiskWork> background_;

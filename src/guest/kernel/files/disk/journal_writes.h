@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/time.h"
-#include "guest/kernel/files/disk/retiming.h"
+#include "guest/devices/retiming.h"
 
 namespace simclock::kernel {
 
@@ -22,7 +22,7 @@ class JournalWrites {
     earlier_ = std::exchange(latest_, {latest_.begins, begins, drained_at, latency, flushed});
   }
 
-  void follow(const Retiming& retiming) {
+  void follow(const devices::Retiming& retiming) {
     for (Commit* commit : {&earlier_, &latest_}) {
       retiming.apply_to(commit->previous_began, commit->begins, commit->drained, commit->flushed);
     }

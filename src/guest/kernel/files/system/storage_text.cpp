@@ -9,7 +9,7 @@
 namespace simclock::kernel {
 namespace {
 
-using Totals = DiskStatistics::Totals;
+using Totals = devices::DiskStatistics::Totals;
 
 constexpr uint64_t kPage = Pages::kBytesEach;
 constexpr uint64_t kSector = 512;
@@ -17,11 +17,11 @@ constexpr uint64_t kKiB = 1024;
 
 Disk& disk_of(const Subject& about) { return about.kernel.files().volume().disk(); }
 
-Totals answered(const Subject& about, DiskStatistics::Kind kind) {
+Totals answered(const Subject& about, devices::DiskStatistics::Kind kind) {
   return disk_of(about).statistics.answered(kind, about.kernel.now());
 }
 
-Totals in_flight(const Subject& about, DiskStatistics::Kind kind) {
+Totals in_flight(const Subject& about, devices::DiskStatistics::Kind kind) {
   return disk_of(about).statistics.in_flight(kind, about.kernel.now());
 }
 
@@ -47,7 +47,7 @@ std::string proc_meminfo(const Subject& about) {
       {"SwapTotal", 0},
       {"SwapFree", 0},
       {"Dirty", cache.dirty().count() * kPage},
-      {"Writeback", in_flight(about, DiskStatistics::kWrite).bytes},
+      {"Writeback", in_flight(about, devices::DiskStatistics::kWrite).bytes},
       {"AnonPages", memory.used},
       {"Shmem", memory.in_memory_files},
       {"Slab", 0},
@@ -64,7 +64,7 @@ std::string proc_meminfo(const Subject& about) {
 std::string proc_vmstat(const Subject& about) {
   const Disk& disk = disk_of(about);
   const MemoryShares memory = share_out_memory(about.kernel);
-  const auto submitted = [&](DiskStatistics::Kind kind) {
+  const auto submitted = [&](devices::DiskStatistics::Kind kind) {
     return answered(about, kind).bytes + in_flight(about, kind).bytes;
   };
   const std::pair<const char*, uint64_t> lines[] = {
@@ -72,12 +72,12 @@ std::string proc_vmstat(const Subject& about) {
       {"nr_anon_pages", memory.used / kPage},
       {"nr_file_pages", (memory.cached + memory.in_memory_files) / kPage},
       {"nr_dirty", disk.cache.dirty().count()},
-      {"nr_writeback", in_flight(about, DiskStatistics::kWrite).bytes / kPage},
+      {"nr_writeback", in_flight(about, devices::DiskStatistics::kWrite).bytes / kPage},
       {"nr_shmem", memory.in_memory_files / kPage},
       {"nr_dirty_threshold", disk.dirty_limit()},
       {"nr_dirty_background_threshold", disk.background_limit()},
-      {"pgpgin", submitted(DiskStatistics::kRead) / kKiB},
-      {"pgpgout", submitted(DiskStatistics::kWrite) / kKiB},
+      {"pgpgin", submitted(devices::DiskStatistics::kRead) / kKiB},
+      {"pgpgout", submitted(devices::DiskStatistics::kWrite) / kKiB},
       {"pswpin", 0},
       {"pswpout", 0},
       {"pgmajfault", disk.major_faults},
@@ -94,13 +94,13 @@ std::string block_stat(const Subject& about) {
   std::string text;
   uint64_t under_way = 0;
   Duration waited{};
-  for (const DiskStatistics::Kind kind : {DiskStatistics::kRead, DiskStatistics::kWrite}) {
+  for (const devices::DiskStatistics::Kind kind : {devices::DiskStatistics::kRead, devices::DiskStatistics::kWrite}) {
     const Totals done = answered(about, kind);
     text += format("%lu 0 %lu %ld ", done.requests, done.bytes / kSector, done.time / 1ms);
     under_way += in_flight(about, kind).requests;
     waited += done.time;
   }
-  const Totals flushes = answered(about, DiskStatistics::kFlush);
+  const Totals flushes = answered(about, devices::DiskStatistics::kFlush);
   return text + format("%lu %ld %ld 0 0 0 0 %lu %ld\n", under_way,
                        disk_of(about).statistics.busy(about.kernel.now()) / 1ms, (waited + flushes.time) / 1ms,
                        flushes.requests, flushes.time / 1ms);

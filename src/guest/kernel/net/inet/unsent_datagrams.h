@@ -4,7 +4,7 @@
 #include <list>
 
 #include "base/time.h"
-#include "guest/kernel/net/ip/uplink.h"
+#include "guest/devices/uplink.h"
 #include "guest/kernel/net/socket/socket.h"
 
 namespace simclock::kernel {
@@ -13,7 +13,7 @@ namespace simclock::kernel {
 class UnsentDatagrams {
  public:
   // It is the last that the uplink got.
-  void add(Instant now, size_t ip_bytes, Uplink& uplink) {
+  void add(Instant now, size_t ip_bytes, devices::Uplink& uplink) {
     forget_sent(uplink.gone(now));
     datagrams_.emplace_back(uplink.added(), ip_bytes);
     bytes_ += ip_bytes;
@@ -21,12 +21,12 @@ class UnsentDatagrams {
   }
 
   // Whether the socket has room for one more, and the uplink would have too if no other socket used it.
-  bool leave_room(Instant now, size_t ip_bytes, size_t buffer_size, Uplink& uplink) {
+  bool leave_room(Instant now, size_t ip_bytes, size_t buffer_size, devices::Uplink& uplink) {
     forget_sent(uplink.gone(now));
     return cost_ < buffer_size && uplink.fits(datagrams_.size() + 1, bytes_ + ip_bytes);
   }
 
-  [[nodiscard]] size_t cost_at(Instant now, Uplink& uplink) const {
+  [[nodiscard]] size_t cost_at(Instant now, devices::Uplink& uplink) const {
     const uint64_t gone = uplink.gone(now);
     size_t cost = 0;
     for (const auto& [number, ip_bytes] : datagrams_) {

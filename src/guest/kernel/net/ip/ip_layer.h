@@ -4,13 +4,13 @@
 #include <vector>
 
 #include "base/result.h"
+#include "guest/devices/uplink.h"
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/packet_prices.h"
 #include "guest/kernel/core/timer.h"
 #include "guest/kernel/core/wait_queue.h"
 #include "guest/kernel/net/ip/interfaces.h"
 #include "guest/kernel/net/ip/ip_header.h"
-#include "guest/kernel/net/ip/uplink.h"
 
 namespace simclock::kernel {
 
@@ -91,7 +91,7 @@ class IpLayer {
   }
   // The waiter is taken out of the line and told, once.
   void wait_for_room(Waiter& waiter);
-  Uplink& uplink() { return uplink_; }
+  devices::Uplink& uplink() { return uplink_; }
   void change_uplink(const scenario::LinkSpec& link);
 
   // Makes one packet, within the MTU, and gives its payload to be filled before the next call.
@@ -143,7 +143,7 @@ class IpLayer {
   PacketPrices packet_prices_{mtu_};
   bool powered_ = true;
   bool serving_line_ = false;
-  Uplink uplink_;
+  devices::Uplink uplink_;
   Line line_;
   Alarm<&IpLayer::serve_line> room_alarm_{*this};
   // Delivered from a timer, so that no protocol is entered while it is sending.

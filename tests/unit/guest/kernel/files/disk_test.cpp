@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "guest/kernel/files/disk/disk_queue.h"
+#include "guest/devices/disk_queue.h"
 #include "guest/kernel/files/disk/page_cache.h"
 #include "guest/kernel/files/disk/read_ahead.h"
 
@@ -13,7 +13,7 @@ namespace simclock::kernel {
 namespace {
 
 TEST(DiskQueue, RequestsOverlapTheirLatencyButNotTheirStartsOrBytes) {
-  DiskQueue queue({}, {});
+  devices::DiskQueue queue({}, {});
   EXPECT_EQ(queue.transfer(kStart, 4000), kStart + 84us);
   EXPECT_EQ(queue.transfer(kStart, 4000), kStart + 94us);
   EXPECT_EQ(queue.transfer(kStart, 200'000), kStart + 300us);
@@ -22,7 +22,7 @@ TEST(DiskQueue, RequestsOverlapTheirLatencyButNotTheirStartsOrBytes) {
 }
 
 TEST(DiskQueue, SyncsThatComeDuringAFlushShareTheNext) {
-  DiskQueue queue({.spread = 0}, {});
+  devices::DiskQueue queue({.spread = 0}, {});
   EXPECT_EQ(queue.flush(kStart), kStart + 200us);
   EXPECT_EQ(queue.flush(kStart + 1us), kStart + 400us);
   EXPECT_EQ(queue.flush(kStart + 199us), kStart + 400us);
@@ -35,7 +35,7 @@ TEST(DiskQueue, SyncsThatComeDuringAFlushShareTheNext) {
 TEST(DiskQueue, AChangeOfSpeedGivesWhatAPlainModelDoes) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     Random random(seed, "changes");
-    DiskQueue queue({}, {});
+    devices::DiskQueue queue({}, {});
     std::vector<Instant> given, modelled;
     std::vector<double> bytes_left;
     size_t started = 0;
@@ -45,7 +45,7 @@ TEST(DiskQueue, AChangeOfSpeedGivesWhatAPlainModelDoes) {
         scenario::Disk settings = queue.settings();
         settings.bandwidth = {uint64_t{80'000'000} << random.below(5)};
         settings.iops = 250 << random.below(5);
-        const Retiming retiming = queue.change(now, settings);
+        const devices::Retiming retiming = queue.change(now, settings);
         std::ranges::transform(given, given.begin(), std::cref(retiming));
       }
       if (random.below(500) == 0) {
@@ -70,7 +70,7 @@ TEST(DiskQueue, AChangeOfSpeedGivesWhatAPlainModelDoes) {
 }
 
 TEST(DiskQueue, FlushesThatAHealedDiskBringsTogetherAreOne) {
-  DiskQueue queue({.bandwidth = {8000}, .spread = 0}, {});
+  devices::DiskQueue queue({.bandwidth = {8000}, .spread = 0}, {});
   std::vector<Instant> ends;
   for (int sync = 0; sync < 3; ++sync) {
     queue.transfer(kStart, 4000);
@@ -81,7 +81,7 @@ TEST(DiskQueue, FlushesThatAHealedDiskBringsTogetherAreOne) {
 }
 
 TEST(DiskQueue, FlushesHaveTheirMeanAndALongTail) {
-  DiskQueue queue({}, Random(1, "disk"));
+  devices::DiskQueue queue({}, Random(1, "disk"));
   std::vector<Duration> times;
   for (Instant now = kStart; times.size() < 20'000; now += 1s) {
     times.push_back(queue.flush(now) - now);

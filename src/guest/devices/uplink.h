@@ -7,7 +7,7 @@
 #include "base/time.h"
 #include "scenario/scenario.h"
 
-namespace simclock::kernel {
+namespace simclock::devices {
 
 // The arithmetic of the queue in front of a guest's access link. It holds no packets: the network's port
 // does, and works out the same times. Times may never go backward.
@@ -43,4 +43,4 @@ class Uplink {
   Backlog waiting_;  // Not the packet that is being sent.
 };
 
-}  // namespace simclock::kernel
+}  // namespace simclock::devices

@@ -5,10 +5,10 @@
 #include <list>
 
 #include "base/time.h"
-#include "guest/kernel/files/disk/retiming.h"
+#include "guest/devices/retiming.h"
 #include "guest/usage.h"
 
-namespace simclock::kernel {
+namespace simclock::devices {
 
 // What /proc/diskstats shows. As on Linux, a request counts once it has been answered.
 class DiskStatistics {
@@ -47,4 +47,4 @@ class DiskStatistics {
   guest::Usage::Figures of_earlier_boots_{};
 };
 
-}  // namespace simclock::kernel
+}  // namespace simclock::devices

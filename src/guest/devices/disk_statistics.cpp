@@ -1,10 +1,10 @@
-#include "guest/kernel/files/disk/disk_statistics.h"
+#include "guest/devices/disk_statistics.h"
 
 #include <algorithm>
 #include <functional>
 #include <utility>
 
-namespace simclock::kernel {
+namespace simclock::devices {
 
 void DiskStatistics::add(Kind kind, Instant now, Instant answered, uint64_t bytes) {
   std::list<Request>& latest = latest_[kind];
@@ -75,4 +75,4 @@ void DiskStatistics::add_to(guest::Usage& usage, Instant now) const {
   usage.goes_on |= busy_until_ > now;
 }
 
-}  // namespace simclock::kernel
+}  // namespace simclock::devices

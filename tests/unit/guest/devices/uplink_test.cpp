@@ -1,8 +1,8 @@
-#include "guest/kernel/net/ip/uplink.h"
+#include "guest/devices/uplink.h"
 
 #include <gtest/gtest.h>
 
-namespace simclock::kernel {
+namespace simclock::devices {
 namespace {
 
 // With its overhead, such a packet takes exactly 1 µs at 8 Gbit/s.
@@ -57,4 +57,4 @@ TEST(Uplink, IsCongestedFromTheMarkingThreshold) {
 }
 
 }  // namespace
-}  // namespace simclock::kernel
+}  // namespace simclock::devices

@@ -5,11 +5,11 @@
 
 #include "base/random.h"
 #include "base/time.h"
+#include "guest/devices/retiming.h"
 #include "guest/fault_dice.h"
-#include "guest/kernel/files/disk/retiming.h"
 #include "scenario/scenario.h"
 
-namespace simclock::kernel {
+namespace simclock::devices {
 
 // The device. Requests start in order at `iops` a second, take turns at `bandwidth`, and are answered `latency` later.
 // It flushes once at a time, and one flush serves every sync that was ready when it began.
@@ -69,4 +69,4 @@ class DiskQueue {
   std::list<Flush> flushes_;
 };
 
-}  // namespace simclock::kernel
+}  // namespace simclock::devices

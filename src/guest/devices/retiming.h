@@ -4,7 +4,7 @@
 
 #include "base/time.h"
 
-namespace simclock::kernel {
+namespace simclock::devices {
 
 // Where a change of a disk's speed has moved the instants that its queue had given.
 class Retiming {
@@ -29,4 +29,4 @@ class Retiming {
   bool moves_any_ = false;
 };
 
-}  // namespace simclock::kernel
+}  // namespace simclock::devices

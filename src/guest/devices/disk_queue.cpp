@@ -1,4 +1,4 @@
-#include "guest/kernel/files/disk/disk_queue.h"
+#include "guest/devices/disk_queue.h"
 
 #include <algorithm>
 #include <functional>
@@ -7,7 +7,7 @@
 #include "base/exponential.h"
 #include "guest/world.h"
 
-namespace simclock::kernel {
+namespace simclock::devices {
 
 Retiming DiskQueue::change(Instant now, const scenario::Disk& settings) {
   const scenario::Disk before = std::exchange(settings_, settings);
@@ -125,4 +125,4 @@ Duration DiskQueue::draw_flush_time() {
   return settings_.fsync + Duration{static_cast<int64_t>(change)};
 }
 
-}  // namespace simclock::kernel
+}  // namespace simclock::devices

@@ -1,8 +1,8 @@
-#include "guest/kernel/net/ip/uplink.h"
+#include "guest/devices/uplink.h"
 
 #include <algorithm>
 
-namespace simclock::kernel {
+namespace simclock::devices {
 
 void Uplink::change(Instant now, const scenario::LinkSpec& link) {
   waiting_.forget_started(now - 1ns);
@@ -63,4 +63,4 @@ Instant Uplink::add(Instant now, size_t size, bool apart) {
   return idle_at_;
 }
 
-}  // namespace simclock::kernel
+}  // namespace simclock::devices

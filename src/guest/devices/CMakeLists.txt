@@ -1,0 +1,1 @@
+simclock_library(devices LINKS simclock_guest)

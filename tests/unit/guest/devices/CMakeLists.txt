@@ -1,0 +1,1 @@
+simclock_unit_tests(devices LINKS simclock_devices)
