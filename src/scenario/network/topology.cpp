@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <boost/pending/disjoint_sets.hpp>
+#include <numeric>
 
+#include "scenario/document/budget.h"
 #include "scenario/limits.h"
 
 namespace simclock::scenario {
@@ -131,9 +133,45 @@ RouterId Topology::router(const std::string& name) const {
   if (const auto found = ambiguous_.find(name); found != ambiguous_.end()) {
     throw InputError(fmt::format("several nodes have the label '{}', so write one of: {}", name, found->second));
   }
+  if (const Fabric* fabric = find_fabric(name)) {
+    throw InputError(fmt::format("'{}' is a whole fabric, so name one of its routers, such as '{}'", name,
+                                 network_.routers[(fabric->top.empty() ? fabric->edge : fabric->top).front()]));
+  }
   std::vector<std::string_view> known = keys_of(routers_);
   std::ranges::copy(keys_of(fabrics_), std::back_inserter(known));
   throw InputError(unknown_name("router", name, known));
+}
+
+std::vector<RouterId> Topology::routers_named(const std::string& name) const {
+  std::vector<RouterId> routers;
+  if (const Fabric* fabric = find_fabric(name)) {
+    if (fabric->top.empty()) {
+      routers = fabric->edge;
+      std::ranges::sort(routers);
+      return routers;
+    }
+    // A generated fabric's routers are numbered from its first edge to its last top.
+    routers.resize(fabric->top.back() + 1 - fabric->edge.front());
+    std::iota(routers.begin(), routers.end(), fabric->edge.front());
+    if (const auto border = routers_.find(name + std::string(kBorder)); border != routers_.end()) {
+      routers.push_back(border->second);
+    }
+    return routers;
+  }
+  if (!name.ends_with('*') || routers_.contains(name)) {
+    return {router(name)};
+  }
+  const std::string_view beginning = std::string_view(name).substr(0, name.size() - 1);
+  Budget::spend(network_.routers.size());
+  for (RouterId id = 0; id < network_.routers.size(); ++id) {
+    if (network_.routers[id].starts_with(beginning)) {
+      routers.push_back(id);
+    }
+  }
+  if (routers.empty()) {
+    throw InputError(fmt::format("no router's name begins with '{}'", beginning));
+  }
+  return routers;
 }
 
 const Fabric* Topology::find_fabric(const std::string& name) const {

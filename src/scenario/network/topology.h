@@ -50,6 +50,8 @@ class Topology {
   [[nodiscard]] RouterId router(const std::string& name) const;
   // The same, where a fabric's name means the border router that it has.
   [[nodiscard]] RouterId named_end(const std::string& name) const;
+  // One router, all of a fabric, or all whose names begin as one that ends with `*` does. At least one, in order.
+  [[nodiscard]] std::vector<RouterId> routers_named(const std::string& name) const;
   [[nodiscard]] const Fabric* find_fabric(const std::string& name) const;
   // Where a guest goes if it does not say: the only router or fabric, or else an empty name.
   [[nodiscard]] std::string only_place() const;

@@ -81,7 +81,7 @@ TEST(BadInput, IsNamedByFileLineAndCause) {
       {two + "events: [{kill: g0}]", 4, "'at' is missing"},
       {two + "events: [{at: 1s, start: g0}]", 4, "has not been killed"},
       {two + "events: [{at: 1s, kill: g0, pause: g1}]", 4, "cannot be combined"},
-      {two + "events: [{at: 1s, partition: [g, g1]}]", 4, "g1 is on two sides"},
+      {two + "events: [{at: 1s, partition: [g1, [g0, g1]]}]", 4, "g1 is on two sides"},
       {two + "events: [{at: 1s, link: [a, a], set: {down: true}}]", 4, "no link between"},
       {two + "events: [{at: 1s, link: [a, b]}]", 4, "'set' is missing"},
   };
