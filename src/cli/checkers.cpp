@@ -25,6 +25,8 @@ namespace simclock::cli {
 namespace {
 
 using cluster::Summary;
+using verdict::Finding;
+using verdict::Outcome;
 
 // The end of what a command prints.
 class Tail {
@@ -53,8 +55,8 @@ class Tail {
 };
 
 // Nothing if it was interrupted.
-std::optional<Summary::Check> run_checker(const Summary::Pending& checker, const std::filesystem::path& results,
-                                          const std::function<int()>& interrupts) try {
+std::optional<Finding> run_checker(const verdict::Checker& checker, const std::filesystem::path& results,
+                                   const std::function<int()>& interrupts) try {
   // If simclock is killed, the lifeline closes, and an orphan in the command's process group ends all of that.
   const HostPipe lifeline;
   std::vector<std::string> words{"/bin/sh", "-c", R"(( (read -r _ <&3; kill -KILL 0) >&- 2>&- & ); exec "$@" 3<&-)",
@@ -90,14 +92,16 @@ std::optional<Summary::Check> run_checker(const Summary::Pending& checker, const
       : end.si_pid != 0 ? fmt::format("its command died of signal {}", end.si_status)
                         : "its command took longer than its `timeout` of " + scenario::format_duration(timeout);
   const bool passed = has_exited && end.si_status == 0;
-  return Summary::Check{passed, said.empty() ? ending : passed ? said : said + '\n' + ending};
+  return passed ? Finding{Outcome::kPassed, said.empty() ? ending : said}
+                : Finding{Outcome::kFailed, said.empty() ? ending : said + '\n' + ending, ending};
 } catch (const std::system_error& error) {
-  return Summary::Check{false,
-                        fmt::format("its command could not be run in {}: {}", checker.folder, error.code().message())};
+  return Finding{Outcome::kFailed,
+                 fmt::format("its command could not be run in {}: {}", checker.folder, error.code().message()),
+                 "its command could not be run"};
 }
 
 // A study may have been moved with its scenario.
-void follow_study(Summary::Pending& checker, const std::filesystem::path& results) {
+void follow_study(verdict::Checker& checker, const std::filesystem::path& results) {
   std::error_code gone;
   const std::filesystem::path folder = without_dots(results).parent_path();
   if (auto study = std::filesystem::exists(checker.folder, gone) ? std::nullopt : study::Study::read(folder)) {
@@ -108,7 +112,7 @@ void follow_study(Summary::Pending& checker, const std::filesystem::path& result
 
 }  // namespace
 
-void move_checker(Summary::Pending& checker, const std::filesystem::path& folder) {
+void move_checker(verdict::Checker& checker, const std::filesystem::path& folder) {
   if (std::string& program = checker.command.at(0); program.starts_with(checker.folder + '/')) {
     program.replace(0, checker.folder.size(), folder);
   }
@@ -143,7 +147,7 @@ void run_pending_checks(Summary& summary, const std::filesystem::path& results,
           "{}: {}\n`simclock collect` mends them, and `simclock resume` then runs the command",
           made ? "the results changed while its command ran" : "its command needs the whole results", *damage);
     } else if (made) {
-      check = {.passed = made->passed, .detail = made->detail, .made_by = check.pending};
+      check = {.outcome = made->outcome, .detail = made->detail, .way = made->way, .made_by = check.pending};
     }
   }
   // `collect` may have written the summary meanwhile.

@@ -13,6 +13,6 @@ void run_pending_checks(cluster::Summary& summary, const std::filesystem::path& 
                         const std::function<int()>& interrupts);
 
 // For one whose scenario now lies in that folder.
-void move_checker(cluster::Summary::Pending& checker, const std::filesystem::path& folder);
+void move_checker(verdict::Checker& checker, const std::filesystem::path& folder);
 
 }  // namespace simclock::cli

@@ -143,6 +143,7 @@ struct RunOptions {
   std::string id;
   StateOptions state;
   bool is_of_study = false;
+  std::string study_mark;
   bool detaches = false;
 };
 
@@ -161,6 +162,7 @@ void run(const RunOptions& options, const CLI::App& command) {
     const scenario::InputLog log = input_log_for(study_folder);
     scenario::Scenario loaded = at_first_point(options.scenario, axes).load(options.hosts);
     loaded.is_of_study = options.is_of_study;
+    loaded.study_mark = options.study_mark;
     options.state.prepare(loaded, options.out, !axes.empty());
     inputs = log.read();
     return loaded;
@@ -224,6 +226,7 @@ void add_run(CLI::App& app) {
   // others, and only a study turns it on. There is no gain to measure. See
   // journal/decisions/cluster/checking-what-guests-read.md.
   command.add_flag("--of-study", options->is_of_study)->group("");
+  command.add_option("--study-mark", options->study_mark)->group("");
   options->state.add_to(command);
   command.get_option("--save")->excludes("--detach");
   command.callback([options, &command] { run(*options, command); });

@@ -91,7 +91,10 @@ void print_verdict(const cluster::Summary& summary) {
     fmt::print("Verdict: {}\n", records::harmless(summary.verdict));
   }
   for (const auto& [name, check] : summary.checks) {
-    fmt::print("  {} {}: {}\n", records::harmless(name), check.passed ? "passed" : "FAILED",
+    fmt::print("  {} {}: {}\n", records::harmless(name),
+               check.has_passed()                                 ? "passed"
+               : check.outcome == verdict::Outcome::kInconclusive ? "INCONCLUSIVE"
+                                                                  : "FAILED",
                records::indented(check.detail, "    "));
   }
 }

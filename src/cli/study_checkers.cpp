@@ -83,11 +83,11 @@ void StudyCheckers::take_verdicts_back(const fs::path& results) const {
   folder.lock();
   Summary summary = folder.summary().value();
   for (auto& [name, check] : summary.checks) {
-    if (std::optional<Summary::Pending> command = check.pending ? check.pending : check.made_by) {
+    if (std::optional<verdict::Checker> command = check.pending ? check.pending : check.made_by) {
       if (command->folder == old_home_) {
         move_checker(*command, home_);
       }
-      check = cluster::pending_check(std::move(*command));
+      check = verdict::pending(std::move(*command));
     }
   }
   folder.write(summary);

@@ -213,7 +213,7 @@ void require_results_of_others(const Study& study, const std::vector<Point>& mad
 void print_verdict(const Study& study, const fs::path& folder) {
   const study::Verdicts verdicts(study, study.points, folder);
   if (const auto failures = verdicts.failures(); !failures.empty()) {
-    fmt::print("Verdict: failed\n");
+    fmt::print("Verdict: {}\n", failures.front().verdict());
     for (const report::StudyFailure& failure : failures) {
       fmt::print("  {}\n", records::harmless(failure.title));
     }
@@ -236,7 +236,8 @@ void print_failures(const report::StudyTable& table, const fs::path& folder) {
     if (failure.runs.size() > kMostRunsShown) {
       fmt::print("  and {} more\n", failure.runs.size() - kMostRunsShown);
     }
-    if (!failure.runs.empty() && fs::exists(folder / failure.runs.front().folder / "records/scenario.yaml")) {
+    if (!failure.is_inconclusive && !failure.runs.empty() &&
+        fs::exists(folder / failure.runs.front().folder / "records/scenario.yaml")) {
       fmt::print("  `simclock shrink {} --out smallest.yaml` finds the faults that matter.\n",
                  records::shell_word(folder / failure.runs.front().folder));
     }
@@ -291,7 +292,8 @@ void run_and_tabulate(const Study& study, const std::vector<Point>& points, cons
                     counted(missed, "run"), table.heading[column]));
   }
   if (!table.failures.empty()) {
-    fmt::print("Verdict: failed. The failures are listed above the table.\n");
+    fmt::print("Verdict: {}. The {} listed above the table.\n", table.failures.front().verdict(),
+               table.failures.front().is_inconclusive ? "reasons are" : "failures are");
   }
   if (interrupts() > 0 || (table.failures.empty() && table.unjudged > 0)) {
     fmt::print("{} goes on with the study.\n", resume_command(folder));
@@ -379,6 +381,7 @@ PlannedStudy plan_study(const CLI::App& run_command, const ScenarioOptions& opti
   const scenario::Scenario first_scenario = at_first_point(options, axes).load(hosts);
   note_scenario(study, first_scenario);
   study.epoch_seconds = first_scenario.epoch_seconds;
+  study.id = study::draw_study_id();
   for (const Axis& axis : axes) {
     study.keys.push_back(axis.key);
     if (axis.key == study::kSeedKey && options.overrides.seed) {

@@ -10,8 +10,8 @@
 namespace simclock::events {
 namespace {
 
-constexpr std::array<std::string_view, 5> kStages{"finished:", "stopped:", "cut:", "failed:", "begun:"};
-constexpr std::array<std::string_view, 6> kDeeds{"halts:", "goes on:", "detaches:", "listens:", "serves:", "writes:"};
+constexpr std::array<std::string_view, 7> kStages{
+    "finished:", "stopped:", "cut:", "failed:", "signalled:", "detaches:", "begun:"};
 constexpr std::array<std::string_view, 2> kStreams{"stdout:", "stderr:"};
 constexpr std::string_view kSdk = "sdk:";
 // Releases up to 0.9.0 noted each whole line after this.
@@ -47,19 +47,6 @@ std::optional<StageNote> StageNote::parse(std::string_view note) {
   for (size_t stage = 0; stage < kStages.size(); ++stage) {
     if (StageNote parsed{.stage = static_cast<Stage>(stage)}; take(note, kStages[stage], parsed.process)) {
       return parsed;
-    }
-  }
-  return std::nullopt;
-}
-
-std::string DeedNote::text() const {
-  return fmt::format("{} {} {}", kDeeds[static_cast<size_t>(deed)], process, object);
-}
-
-std::optional<DeedNote> DeedNote::parse(std::string_view note) {
-  for (size_t deed = 0; deed < kDeeds.size(); ++deed) {
-    if (uint32_t process = 0; take(note, kDeeds[deed], process) && note.starts_with(' ')) {
-      return DeedNote{static_cast<Deed>(deed), process, note.substr(1)};
     }
   }
   return std::nullopt;

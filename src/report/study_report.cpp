@@ -5,7 +5,7 @@
 namespace simclock::report {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StudyFailure::Run, name, folder, detail, command)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StudyFailure, title, detail, runs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StudyFailure, title, detail, runs, is_inconclusive)
 
 std::filesystem::path write_study_report(const StudyTable& table, const std::filesystem::path& folder) {
   constexpr const char* kPage =

@@ -18,6 +18,9 @@ struct StudyFailure {
   std::string title;
   std::string detail;  // If the study as a whole has failed so.
   std::vector<Run> runs;
+  bool is_inconclusive = false;  // They did not fail, but could not be judged.
+
+  [[nodiscard]] const char* verdict() const { return is_inconclusive ? "inconclusive" : "failed"; }
 };
 
 // The columns are the varied keys, what every run has (its status and any verdict first), the metrics, how many of its

@@ -5,15 +5,15 @@
 #include <unistd.h>
 
 #include "base/folders.h"
+#include "scenario/document/budget.h"
 #include "scenario/document/input_file.h"
 #include "scenario/document/input_log.h"
 #include "scenario/guests/process_reader.h"
+#include "scenario/reporters.h"
 #include "scenario/units.h"
 
 namespace simclock::scenario {
 namespace {
-
-constexpr std::string_view kSdkOutput = "ANTITHESIS_SDK_LOCAL_OUTPUT=";
 
 std::string parse_bound(const std::string& text) {
   if (!RE2::FullMatch(text, R"([-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d{1,3})?)")) {
@@ -23,7 +23,7 @@ std::string parse_bound(const std::string& text) {
 }
 
 void read_bounds(const Field& entry, const std::vector<Metric>& metrics, Check& check) {
-  entry.allow_keys({"metric", "at_least", "at_most"});
+  entry.allow_keys({"metric", "at_least", "at_most", "from"});
   check.metric = entry.require("metric").text();
   if (std::ranges::count(metrics, check.metric, &Metric::name) == 0) {
     std::vector<std::string_view> known;
@@ -43,7 +43,7 @@ void read_bounds(const Field& entry, const std::vector<Metric>& metrics, Check& 
 
 void read_checker(const Field& entry, const std::filesystem::path& file, Check& check,
                   std::vector<std::string>& warnings) {
-  entry.allow_keys({"command", "timeout"});
+  entry.allow_keys({"command", "timeout", "from"});
   const Field command = entry.require("command");
   check.kind = Check::Kind::kCommand;
   check.command = read_command(command);
@@ -74,7 +74,7 @@ void read_checker(const Field& entry, const std::filesystem::path& file, Check& 
 }
 
 void read_asserting_guests(const Field& entry, const GuestList& guest_list, Check& check) {
-  entry.allow_keys({"antithesis"});
+  entry.allow_keys({"antithesis", "from"});
   check.kind = Check::Kind::kAssertions;
   for (const Field& item : entry.items_of("antithesis")) {
     for (const GuestId id : item.as([&](const std::string& name) { return guest_list.named(name); })) {
@@ -84,10 +84,37 @@ void read_asserting_guests(const Field& entry, const GuestList& guest_list, Chec
       }
       check.guests.push_back(id);
       guest.reports_assertions = true;
-      for (Process& process : guest.processes) {
-        std::erase_if(process.environment, [](const std::string& each) { return each.starts_with(kSdkOutput); });
-        process.environment.push_back(fmt::format("{}{}", kSdkOutput, kAssertionDevice));
-      }
+    }
+  }
+}
+
+void read_reporting_guests(const Field& entry, const GuestList& guest_list, Check& check) {
+  for (const Field& item : entry.items_of("from")) {
+    const std::vector<GuestId> guests = item.as([&](const std::string& name) { return guest_list.named(name); });
+    item.blame([&] { Budget::spend(2 * guests.size() * sizeof(GuestId)); });
+    check.from.insert(check.from.end(), guests.begin(), guests.end());
+  }
+  if (const auto from = entry.find("from"); from && check.from.empty()) {
+    from->fail("it names no guest, so the check would rest on nobody");
+  }
+}
+
+// No run of such a scenario could pass.
+void require_reporters(const Field& entry, const Check& check, const std::vector<Metric>& metrics,
+                       const std::vector<Guest>& guests) {
+  const std::vector<ProcessId> reporters = cast_of(check, metrics, guests).reporters;
+  if (reporters.empty() && check.kind == Check::Kind::kMetric) {
+    entry.fail(
+        "it rests on no process, since those with `expect: running` or `any` may never print what they know. Name the "
+        "guests that report in its `from`, or give a process a `done` line");
+  }
+  for (const auto [guest, place] : reporters) {
+    if (const Process& process = guests[guest].processes[place];
+        process.done.empty() && process.restart.policy == Restart::Policy::kAlways) {
+      entry.fail(fmt::format(
+          "it rests on {}, which always starts again, and so never runs just once. Give that `expect: running` if it "
+          "is a server, or a `done` line if it reports",
+          guests[guest].name));
     }
   }
 }
@@ -97,8 +124,8 @@ void read_asserting_guests(const Field& entry, const GuestList& guest_list, Chec
 void read_checks(const std::vector<Field>& entries, const std::filesystem::path& file, const GuestList& guest_list,
                  Scenario& scenario) {
   for (const Field& entry : entries) {
-    entry.allow_keys({"metric", "at_least", "at_most", "command", "timeout", "antithesis"});
-    Check check{.name = entry.key()};
+    entry.allow_keys({"metric", "at_least", "at_most", "command", "timeout", "antithesis", "from"});
+    Check check{.name = entry.key(), .is_of_earlier_rule = false};
     if (const std::string kind = entry.require_one_of({"metric", "command", "antithesis"}).key(); kind == "metric") {
       read_bounds(entry, scenario.metrics, check);
     } else if (kind == "command") {
@@ -106,6 +133,8 @@ void read_checks(const std::vector<Field>& entries, const std::filesystem::path&
     } else {
       read_asserting_guests(entry, guest_list, check);
     }
+    read_reporting_guests(entry, guest_list, check);
+    require_reporters(entry, check, scenario.metrics, guest_list.guests());
     scenario.checks.push_back(std::move(check));
   }
 }

@@ -14,4 +14,12 @@ std::unique_ptr<RE2> compile_pattern(const std::string& text) {
   return pattern;
 }
 
+std::string parse_pattern(const std::string& text) {
+  if (text.empty()) {
+    throw InputError("the pattern is empty, so every line would match");
+  }
+  compile_pattern(text);
+  return text;
+}
+
 }  // namespace simclock::scenario

@@ -176,10 +176,11 @@ struct Process {
   std::string wrapped_program;  // What messages name, if `program` is only there to start it.
   Role role = Role::kRun;
   Restart restart;
+  std::string done;  // A pattern for the line that ends its report, if it has one.
 
   [[nodiscard]] bool is_carrier() const { return role >= Role::kTake; }
   SIMCLOCK_FIELDS(program, arguments, environment, start, stop, stop_signal, expect, SinceFormat(2, wrapped_program),
-                  SinceFormat(5, role), SinceFormat(5, restart))
+                  SinceFormat(5, role), SinceFormat(5, restart), SinceFormat(10, done))
 };
 
 struct GuestFile {
@@ -450,9 +451,12 @@ struct Check {
   std::string at_most;
   std::vector<std::string> command;  // It runs on the coordinator's machine, in `folder`.
   std::string folder;
-  Duration timeout = 10min;     // In wall time.
-  std::vector<GuestId> guests;  // Whose assertions it judges.
-  SIMCLOCK_FIELDS(name, kind, metric, at_least, at_most, command, folder, timeout, guests)
+  Duration timeout = 10min;        // In wall time.
+  std::vector<GuestId> guests;     // Whose assertions it judges.
+  std::vector<GuestId> from;       // Whose reports it rests on, if it says so itself.
+  bool is_of_earlier_rule = true;  // Releases up to 0.13.0 guessed who reports. Reading a scenario clears it.
+  SIMCLOCK_FIELDS(name, kind, metric, at_least, at_most, command, folder, timeout, guests, SinceFormat(10, from),
+                  SinceFormat(10, is_of_earlier_rule))
 };
 
 // What `profile` asks of a replay: one guest's stacks over a span. No scenario file can ask for it.
@@ -491,6 +495,7 @@ struct Scenario {
   std::vector<Metric> metrics;
   std::vector<Check> checks;
   bool is_of_study = false;  // So it need not itself reach every assertion.
+  std::string study_mark;    // Which study has made it, and as which of its runs.
   // Other runs will go on from its state, with other events. So every guest keeps what a kill needs.
   bool may_branch = false;
   std::string as_drawn;  // YAML that gives the same run, with no flags and no event left to chance.
@@ -506,7 +511,7 @@ struct Scenario {
                   SinceFormat(3, picks), SinceFormat(3, changes), SinceFormat(5, signs), SinceFormat(5, cues),
                   SinceFormat(5, corruptions), SinceFormat(5, fault_seed), SinceFormat(6, sampling),
                   SinceFormat(6, checks), SinceFormat(6, is_of_study), SinceFormat(6, may_branch),
-                  SinceFormat(6, as_drawn), SinceFormat(7, occurrences))
+                  SinceFormat(6, as_drawn), SinceFormat(7, occurrences), SinceFormat(10, study_mark))
 };
 
 }  // namespace simclock::scenario

@@ -227,8 +227,9 @@ class StudyRunner {
       command.insert(command.end(), lane.resume_arguments.begin(), lane.resume_arguments.end());
       return command;
     }
-    std::vector<std::string> command{fs::read_symlink("/proc/self/exe"), "run", "--out=" + results, "--of-study",
-                                     kFolderOfStudy};
+    std::vector<std::string> command{
+        fs::read_symlink("/proc/self/exe"),      "run",         "--out=" + results, "--of-study",
+        "--study-mark=" + study_.mark_of(point), kFolderOfStudy};
     command.insert(command.end(), study_.arguments.begin(), study_.arguments.end());
     command.insert(command.end(), study_.host_arguments.begin(), study_.host_arguments.end());
     command.insert(command.end(), lane.arguments.begin(), lane.arguments.end());

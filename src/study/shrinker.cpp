@@ -116,7 +116,7 @@ class Failure {
  public:
   Failure(const Summary& summary, std::string check) : check_(std::move(check)) {
     const auto failed = std::ranges::find_if(summary.checks, [&](const auto& each) {
-      return !each.second.passed && (check_.empty() || each.first == check_);
+      return each.second.outcome == verdict::Outcome::kFailed && (check_.empty() || each.first == check_);
     });
     if (!summary.ended || cluster::has_pending_checks(summary)) {
       throw InputError("the run has not reached its end; `simclock resume` goes on with it");
@@ -125,7 +125,8 @@ class Failure {
       throw InputError(fmt::format("the run has no failed check named '{}'", check_));
     }
     if (failed == summary.checks.end() && summary.status == "completed") {
-      throw InputError("nothing failed in this run, so there is nothing to shrink");
+      throw InputError(cluster::has_passed(summary) ? "nothing failed in this run, so there is nothing to shrink"
+                                                    : "the verdict is inconclusive, so there is no failure to shrink");
     }
     check_ = failed == summary.checks.end() ? "" : failed->first;
     signs_ = signs_in(summary);
@@ -142,17 +143,17 @@ class Failure {
   }
   // And no other has taken its place.
   [[nodiscard]] bool is_gone_from(const Summary& summary) const {
-    return check_.empty() ? summary.status == "completed" : summary.checks.at(check_).passed;
+    return check_.empty() ? summary.status == "completed" : summary.checks.at(check_).has_passed();
   }
 
  private:
   [[nodiscard]] std::vector<std::string> signs_in(const Summary& summary) const {
     std::vector<std::string> signs{"reason: " + summary.reason.substr(0, summary.reason.find_first_of(";\n"))};
     const auto found = summary.checks.find(check_);
-    if (found == summary.checks.end() || found->second.passed) {
+    if (found == summary.checks.end() || found->second.outcome != verdict::Outcome::kFailed) {
       return signs;
     }
-    std::ranges::copy(cluster::ways_of_failing(found->second), std::back_inserter(signs));
+    std::ranges::copy(verdict::ways_of_failing(found->second), std::back_inserter(signs));
     return signs;
   }
 

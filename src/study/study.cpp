@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <random>
 #include <set>
 
 #include "base/error.h"
@@ -18,7 +19,7 @@ namespace simclock::study {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WarmUp, until_ns, points, after_cues_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Batch, points, host_arguments, guests, local_hosts, cores, cluster_file,
                                    needs_whole_cluster)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Study, build, working_folder, arguments, scenario_arguments, scenario_file,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Study, id, build, working_folder, arguments, scenario_arguments, scenario_file,
                                    way_to_scenario, keys, metrics, points, warm_ups, epoch_seconds, checker_folders,
                                    names_may_clash, earlier_batches, host_arguments, guests, local_hosts, cores,
                                    cluster_file, needs_whole_cluster)
@@ -89,6 +90,7 @@ std::optional<Study> Study::read(const fs::path& folder) {
     json.emplace("way_to_scenario", "");
     json.emplace("earlier_batches", nlohmann::json::array());
     json.emplace("host_arguments", nlohmann::json::array());
+    json.emplace("id", "");
     json.emplace("epoch_seconds", 0);
     json.emplace("checker_folders", nlohmann::json::array());
     json.emplace("names_may_clash", true);
@@ -111,6 +113,11 @@ void Study::write(const fs::path& folder) const {
   } catch (const nlohmann::json::type_error&) {
     throw InputError("a study's flags and file names must be UTF-8");
   }
+}
+
+std::string draw_study_id() {
+  std::random_device source;
+  return fmt::format("{:08x}{:08x}", source(), source());
 }
 
 void Study::join(const fs::path& folder) {
@@ -146,6 +153,7 @@ void Study::join(const fs::path& folder) {
     }
   }
   if (earlier) {
+    id = earlier->id;
     epoch_seconds = earlier->epoch_seconds;
     earlier_batches = batches_left_by(*earlier, *this);
   }

@@ -55,6 +55,9 @@ struct Study {
   // Whether that is the same scenario is for the InputBook to say.
   void follow_move(const std::filesystem::path& folder);
   [[nodiscard]] bool has_begun_in(const std::filesystem::path& folder) const;
+  // What that point's run carries, so that no other is taken for it.
+  [[nodiscard]] std::string mark_of(const Point& point) const { return id.empty() ? "" : id + '/' + name_of(point); }
+  [[nodiscard]] bool has_made(const Point& point, const std::string& mark) const { return mark == mark_of(point); }
   // Such as "vars.timeout=500 seed=3", or "seed 3".
   [[nodiscard]] std::string describe(const Point& point) const;
   // Those of `run` that set its values.
@@ -62,6 +65,7 @@ struct Study {
   [[nodiscard]] bool goes_on_from_a_state() const;
   [[nodiscard]] bool varies_only_the_seed() const { return keys.size() == 1 && keys.front() == kSeedKey; }
 
+  std::string id;  // Releases up to 0.13.0 wrote none.
   std::string build;
   std::string working_folder;
   std::vector<std::string> arguments;           // Of `run`, for every run: the scenario's file, and the next.
@@ -89,6 +93,10 @@ struct Study {
   std::string cluster_file;          // Empty for local agents.
   bool needs_whole_cluster = false;  // It pins guests to hosts, or is to be spread over all.
 };
+
+std::string draw_study_id();
+
+inline constexpr const char* kOfAnotherStudy = "its folder holds a run that this study did not make there";
 
 // Beside a run's results folder.
 inline std::filesystem::path log_of(std::filesystem::path results) { return results += ".log"; }

@@ -98,7 +98,7 @@ std::string count_missed_events(Json& summary) {
 std::string failed_checks(Json& summary) {
   std::vector<std::string> names;
   for (const auto& [name, check] : summary["checks"].items()) {
-    if (!check.contains("passed") || check["passed"] != true) {
+    if ((!check.contains("passed") || check["passed"] != true) && !check.contains("inconclusive")) {
       names.push_back(name);
     }
   }
@@ -197,6 +197,9 @@ StudyTable tabulate(const Study& study, const fs::path& folder) {
       continue;
     }
     Json summary = summary_in(folder / study.name_of(point));
+    if (summary["ended"] == true && !study.has_made(point, cell_for(summary["study_mark"]))) {
+      summary = {{"status", "failed"}, {"verdict", "failed"}};
+    }
     StudyTable::Row& row = table.rows.emplace_back(point);
     for (const auto& [name, place] : kColumns) {
       row.push_back(cell_for(summary[Json::json_pointer(place)], 6));
@@ -216,7 +219,8 @@ StudyTable tabulate(const Study& study, const fs::path& folder) {
   }
   std::ranges::stable_sort(table.rows, {}, [&](const StudyTable::Row& row) {
     const bool has_failed = row[table.keys] == "failed" || (table.has_checks && row[verdict_column] == "failed");
-    return std::pair(!has_failed, table.has_checks ? std::string_view(row[verdict_column + 1]) : "");
+    const bool is_inconclusive = table.has_checks && row[verdict_column] == "inconclusive";
+    return std::tuple(!has_failed, !is_inconclusive, table.has_checks ? std::string_view(row[verdict_column + 1]) : "");
   });
   return table;
 }

@@ -20,7 +20,7 @@ class Verdicts {
   [[nodiscard]] bool has_checks() const { return !checks_.empty(); }
   [[nodiscard]] size_t unjudged() const { return completion_.unjudged.size(); }
   [[nodiscard]] std::string open_shortfall() const;
-  // By check, after the runs that failed of themselves.
+  // By check, after the runs that failed of themselves. Those that are inconclusive come last.
   [[nodiscard]] std::vector<report::StudyFailure> failures() const;
   // A test suite for each check, with a case for each run.
   [[nodiscard]] std::string junit() const;
@@ -29,10 +29,11 @@ class Verdicts {
   struct Check {
     std::vector<std::string> passed;  // The runs' names.
     std::vector<report::StudyFailure::Run> failed;
+    std::vector<report::StudyFailure::Run> inconclusive;
     std::vector<std::string> unjudged;  // Runs that have not begun, or not ended.
     std::optional<records::Assertions> assertions;
 
-    // What no run has supplied. Empty if nothing, or if a run that is yet to end may supply it.
+    // What no run has supplied. Empty if nothing, or if a run that is yet to end, or went unheard, may have had it.
     [[nodiscard]] std::string shortfall() const;
     [[nodiscard]] std::string as_suite(const std::string& name) const;
   };

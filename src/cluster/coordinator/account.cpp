@@ -139,6 +139,7 @@ void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::
     summary.reason = reason;
   }
   summary.ended = true;
+  summary.study_mark = scenario.study_mark;
   summary.tcp = {};
   std::set<GuestId>& finished = summary.finished_guests.emplace();
   for (const auto& [guest, report] : outcome.reports) {

@@ -47,11 +47,9 @@ uint64_t hash_spec(const scenario::Network& network, uint32_t spec) {
   return hash_of(network.specs[spec], network.spec_towards(spec, 0), network.spec_towards(spec, 1));
 }
 
-// A check sets this variable, so it belongs to the envelope.
-scenario::Process without_sdk_output(scenario::Process process) {
-  std::erase_if(process.environment, [](const std::string& each) {
-    return each == std::string("ANTITHESIS_SDK_LOCAL_OUTPUT=").append(scenario::kAssertionDevice);
-  });
+// Only checks read it.
+scenario::Process without_done(scenario::Process process) {
+  process.done.clear();
   return process;
 }
 
@@ -82,7 +80,7 @@ uint64_t hash_setting(Scenario rest) {
     std::erase_if(guest.processes, [](const auto& process) { return process.role == scenario::Process::Role::kExec; });
     guest.fastest_access.reset();
     guest.later_addresses.clear();
-    std::ranges::transform(guest.processes, guest.processes.begin(), without_sdk_output);
+    std::ranges::transform(guest.processes, guest.processes.begin(), without_done);
     guest.gives_signs = guest.is_drawn_from = guest.reports_assertions = false;
   }
   scenario::Network& network = rest.network;
@@ -99,7 +97,8 @@ uint64_t hash_setting(Scenario rest) {
             network.background, rest.picks, rest.watches, rest.signs, rest.cues, rest.changes, rest.corruptions,
             rest.occurrences, rest.fault_seed, rest.duration);
   // No guest sees these, and the files are compared by their contents.
-  leave_out(rest.warnings, rest.metrics, rest.checks, rest.is_of_study, rest.may_branch, rest.as_drawn, rest.bundle);
+  leave_out(rest.warnings, rest.metrics, rest.checks, rest.is_of_study, rest.study_mark, rest.may_branch, rest.as_drawn,
+            rest.bundle);
   return hash_of(specs, rest);
 }
 
@@ -172,7 +171,7 @@ class Outliner {
       case Kind::kCorrupt:
         return hash_of(scenario_.corruptions[event.value]);
       case Kind::kExec:
-        return hash_of(without_sdk_output(guest.processes[event.value]));
+        return hash_of(without_done(guest.processes[event.value]));
       case Kind::kSignal:
       case Kind::kMove:
         return event.value;

@@ -10,12 +10,18 @@ namespace simclock::records {
 SIMCLOCK_JSON_KEYS(Assertion, kind, place, reached, held, violation, message, id)
 }
 
-namespace simclock::cluster {
+namespace simclock::verdict {
 
-SIMCLOCK_JSON_KEYS(Summary::Pending, command, folder, timeout_ns)
+SIMCLOCK_JSON_KEYS(Checker, command, folder, timeout_ns)
 
-void to_json(nlohmann::json& json, const Summary::Check& check) {
-  json = {{"passed", check.passed}, {"detail", check.detail}};
+void to_json(nlohmann::json& json, const Finding& check) {
+  json = {{"passed", check.outcome == Outcome::kPassed}, {"detail", check.detail}};
+  if (check.outcome == Outcome::kInconclusive) {
+    json["inconclusive"] = true;
+  }
+  if (!check.way.empty()) {
+    json["way"] = check.way;
+  }
   if (check.assertions) {
     json["assertions"] = *check.assertions;
   }
@@ -26,27 +32,39 @@ void to_json(nlohmann::json& json, const Summary::Check& check) {
     json["made_by"] = *check.made_by;
   }
 }
-void from_json(const nlohmann::json& json, Summary::Check& check) {
-  check = {json.value("passed", false), json.value("detail", "")};
+void from_json(const nlohmann::json& json, Finding& check) {
+  const Outcome otherwise = json.value("inconclusive", false) ? Outcome::kInconclusive : Outcome::kFailed;
+  check = {json.value("passed", false) ? Outcome::kPassed : otherwise, json.value("detail", ""), json.value("way", "")};
   if (json.contains("assertions")) {
     json["assertions"].get_to(check.assertions.emplace());
   }
   if (json.contains("pending")) {
-    from_json(json["pending"], check.pending.emplace(Summary::Pending{}));
+    from_json(json["pending"], check.pending.emplace(Checker{}));
   }
   if (json.contains("made_by")) {
-    from_json(json["made_by"], check.made_by.emplace(Summary::Pending{}));
+    from_json(json["made_by"], check.made_by.emplace(Checker{}));
+  }
+  if (!json.contains("way")) {
+    convert_earlier(check);
   }
 }
 
+}  // namespace simclock::verdict
+
+namespace simclock::cluster {
+
 bool has_passed(const Summary& summary) {
-  return summary.status == "completed" && std::ranges::all_of(summary.checks, [](const auto& check) {
-           return check.second.passed && !check.second.pending;
-         });
+  return summary.status == "completed" &&
+         std::ranges::all_of(summary.checks, [](const auto& check) { return check.second.has_passed(); });
 }
 
 std::string verdict_of(const Summary& summary) {
-  return summary.checks.empty() ? "" : has_passed(summary) ? "passed" : "failed";
+  using verdict::Outcome;
+  Outcome gravest = summary.status == "completed" ? Outcome::kPassed : Outcome::kFailed;
+  for (const auto& [name, check] : summary.checks) {
+    gravest = std::min(gravest, check.pending ? Outcome::kFailed : check.outcome);
+  }
+  return summary.checks.empty() ? "" : name_of(gravest);
 }
 
 void to_json(nlohmann::json& json, const Summary::Figure& figure) {
@@ -87,7 +105,7 @@ SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_s
                    hosts, packets, lateness_ns, tcp, messages_between_hosts, saved_until_ns, copies,
                    machines_with_copies, recoveries, warnings, metrics, events, corrupted, missed_events,
                    events_after_end, ended, duration_ns, checkpoint_ns, epoch, build, cluster_file, detached,
-                   coordinator, verdict, checks, holds_state, state_folder, cluster_file_is_hint, cause)
+                   coordinator, verdict, checks, holds_state, state_folder, cluster_file_is_hint, cause, study_mark)
 SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid, rack, added)
 SIMCLOCK_JSON_KEYS(WallTimeUse, by_cause, by_guest)
 SIMCLOCK_JSON_KEYS(ProgressLine, wall_seconds, virtual_ns, saved_until_ns, packets, checkpoint_ns, epoch, activity,
@@ -113,6 +131,9 @@ std::string to_json_text(const Document& document, int indent) {
     }
     if (document.state_folder.empty()) {
       json.erase("state_folder");
+    }
+    if (document.study_mark.empty()) {
+      json.erase("study_mark");
     }
     if (!document.holds_state) {
       json.erase("holds_state");

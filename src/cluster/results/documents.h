@@ -12,7 +12,7 @@
 #include "base/packet.h"
 #include "cluster/protocol/remedy.h"
 #include "cluster/results/wall_time.h"
-#include "records/analysis/assertions.h"
+#include "verdict/finding.h"
 
 namespace simclock::cluster {
 
@@ -50,19 +50,6 @@ struct Summary {
     uint64_t offset = 0;
     uint64_t bit = 0;
   };
-  // A check's command that has yet to run.
-  struct Pending {
-    std::vector<std::string> command;
-    std::string folder;
-    int64_t timeout_ns = 0;
-  };
-  struct Check {
-    bool passed = false;
-    std::string detail;
-    std::optional<records::Assertions> assertions;
-    std::optional<Pending> pending;
-    std::optional<Pending> made_by;  // The same, once it has run.
-  };
   struct Recovery {
     std::string lost;
     std::string cause;
@@ -93,7 +80,7 @@ struct Summary {
   std::vector<std::string> warnings;
   std::map<std::string, Figure> metrics;
   std::string verdict;  // Both are left out unless the scenario has checks, and the run has completed or failed.
-  std::map<std::string, Check> checks;
+  std::map<std::string, verdict::Finding> checks;
   std::vector<Event> events;
   std::vector<Flip> corrupted;
   int64_t missed_events = -1;     // Left out until they have been counted.
@@ -105,6 +92,7 @@ struct Summary {
   int64_t checkpoint_ns = 0;
   uint32_t epoch = 0;
   std::string build;         // Of simclock. Empty before release 0.3.0.
+  std::string study_mark;    // As the scenario has it, once the run has ended. Left out if it is of no study.
   std::string cluster_file;  // Empty if the agents are local.
   bool detached = false;     // It was left to its hosts, and the folder has not seen its end.
   std::string coordinator;   // The address of the host that then coordinates it, if known.

@@ -6,7 +6,6 @@
 #include <cstring>
 #include <utility>
 
-#include "base/hash.h"
 #include "guest/caught_signals.h"
 #include "guest/kernel/expectations.h"
 #include "guest/kernel/signals/signals.h"
@@ -15,7 +14,6 @@
 namespace simclock::kernel {
 namespace {
 
-using Deed = events::DeedNote::Deed;
 using EventKind = scenario::GuestEvent::Kind;
 using events::Outcome;
 using Role = scenario::Process::Role;
@@ -26,13 +24,13 @@ using Stage = events::StageNote::Stage;
 constexpr Duration kStartJitter = 100us;
 // No run waits for a server, so one may end while that is still obeying its `stop`. This is Docker's grace.
 constexpr Duration kTimeToLeave = 10s;
-// A store may make millions of files, and a check needs to know of only one.
-constexpr size_t kMostObjectsOfADeed = 1000;
 // A program brings these on itself, so a death by one needs no event to explain it.
 constexpr std::array kOwnSignals{SIGABRT, SIGSEGV, SIGBUS,  SIGFPE,    SIGILL,  SIGTRAP, SIGSYS,
                                  SIGPIPE, SIGALRM, SIGPROF, SIGVTALRM, SIGXCPU, SIGXFSZ, SIGIO};
 // These ask a process to leave, which may take it any time.
 constexpr std::array kRequestsToLeave{SIGTERM, SIGINT, SIGQUIT};
+
+bool only_stops_or_continues(int signal) { return signal == SIGSTOP || signal == SIGCONT; }
 
 const scenario::GuestEvent* release_of(const scenario::Guest& spec) {
   const auto release = std::ranges::find(spec.events, EventKind::kRelease, &scenario::GuestEvent::kind);
@@ -105,7 +103,7 @@ void Services::power_off() {
   set_paused(false);
   for (size_t process = 0; process < services_.size(); ++process) {
     Service& service = services_[process];
-    if (is_run(process) || service.runs || service.start != kNever) {
+    if (service.runs || service.is_detached || service.start != kNever) {
       note_stage(process, Stage::kCut);
     }
     const Restarts before = service.restarts;
@@ -125,9 +123,6 @@ void Services::power_off() {
 }
 
 void Services::set_paused(bool paused) {
-  if (paused != (paused_at_ != kNever)) {
-    note_for_checks(paused ? events::kPauseNote : events::kResumeNote);
-  }
   if (paused_at_ != kNever) {
     paused_for_ += init_.now() - paused_at_;
     resumed_at_ = init_.now();
@@ -212,11 +207,7 @@ bool Services::signal_all(int signal) {
   for (size_t process = 0; process < services_.size(); ++process) {
     if (services_[process].runs && is_run(process)) {
       services_[process].signals_sent[signal] = kNever;
-      if (signal == SIGSTOP || (signal == SIGCONT && services_[process].is_halted)) {
-        services_[process].is_halted = signal == SIGSTOP;
-        note_for_checks(
-            events::DeedNote{signal == SIGSTOP ? Deed::kHalts : Deed::kGoesOn, static_cast<uint32_t>(process)}.text());
-      }
+      services_[process].signals_felt += only_stops_or_continues(signal) ? 0 : 1;
       has_hit |= !services_[process].is_crashed;
       init_.signal(process, signal);
     }
@@ -228,13 +219,18 @@ void Services::on_signal_caught(size_t process, int signal) {
   const auto sent = services_[process].signals_sent.find(signal);
   if (sent != services_[process].signals_sent.end() && std::ranges::count(kRequestsToLeave, signal) == 0) {
     sent->second = time_awake() + guest::kTimeToDieOfASignal;
-    services_[process].first_caught.try_emplace(signal, time_awake());
   }
 }
 
 void Services::on_signal_survived(size_t process, int signal) {
   std::erase_if(services_[process].signals_sent,
                 [&](const auto& sent) { return sent.first == signal && sent.second != kNever; });
+}
+
+void Services::on_signal_ignored(size_t process, int signal) {
+  if (services_[process].signals_sent.erase(signal) > 0 && !only_stops_or_continues(signal)) {
+    --services_[process].signals_felt;
+  }
 }
 
 void Services::on_signal_spent(size_t process, int signal) {
@@ -257,9 +253,7 @@ bool Services::crash(bool keeps_down) {
       service.is_kept_down |= keeps_down;
       service.is_recalled = false;
     }
-    if (std::exchange(service.is_detached, false) || (is_run(process) && !service.runs && keeps_down)) {
-      note_stage(process, Stage::kCut);
-    }
+    cut_off_family(process);
     if (is_due && keeps_down) {
       service.start = kNever;
       service.restarts.pending.reset();
@@ -351,9 +345,6 @@ void Services::start(size_t process) {
   if (all_that_run([](const Service& each) { return each.started_at != kNever; })) {
     give(Sign::kStarted);
   }
-  if (!std::exchange(has_started_any_, true)) {
-    note_for_checks(events::kDeedsFollowNote);
-  }
   if (process != check_ && !spec_of(process).is_carrier()) {
     note_stage(process, Stage::kBegun);
   }
@@ -362,7 +353,6 @@ void Services::start(size_t process) {
 
 void Services::stop(size_t process) {
   Service& service = services_[process];
-  service.was_held_at_stop = service.is_halted || (init_.now() == resumed_at_ && init_.now() >= service.stop);
   service.stop = kNever;
   service.told_to_stop = true;
   if (service.runs && process == check_) {
@@ -377,10 +367,12 @@ void Services::stop(size_t process) {
 void Services::sweep(size_t process) {
   services_[process].sweep = kNever;
   if (std::ranges::count(init_.spec().processes, Role::kRun, &scenario::Process::role) > 1) {
+    cut_off_family(process);
     return init_.kill_group(process);
   }
-  for (Service& service : services_) {
-    service.is_swept |= service.runs;
+  for (size_t each = 0; each < services_.size(); ++each) {
+    services_[each].is_swept |= services_[each].runs;
+    cut_off_family(each);
   }
   init_.kill_all();
 }
@@ -401,52 +393,34 @@ bool Services::is_excused(const Service& service, int status) const {
          (status == 0 ? std::ranges::any_of(kRequestsToLeave, was_sent) : was_sent(fatal_signal(status)));
 }
 
-// Any signal that it has not yet survived may have told it to leave. So may one that is new to it, even if it has
-// slept.
-bool Services::may_be_leaving(const Service& service) const {
-  return std::ranges::any_of(
-             service.signals_sent,
-             [this](const auto& sent) { return sent.second != kNever && time_awake() <= sent.second; }) ||
-         std::ranges::any_of(service.first_caught, [this](const auto& caught) {
-           return time_awake() <= caught.second + guest::kTimeToDieOfASignal;
-         });
-}
-
-void Services::note_for_checks(std::string_view text) {
-  if (may_be_checked()) {
-    init_.note(text);
-  }
-}
-
 void Services::note_stage(size_t process, Stage stage) {
-  note_for_checks(events::StageNote{static_cast<uint32_t>(process), stage}.text());
-}
-
-void Services::note_deed_once(const events::DeedNote& deed) {
-  std::set<uint64_t>& noted = noted_objects_[{deed.deed, deed.process}];
-  if (may_be_checked() && noted.size() < kMostObjectsOfADeed && noted.insert(hash64(as_view(deed.object))).second) {
-    init_.note(deed.text());
+  if (may_be_checked()) {
+    init_.note(events::StageNote{static_cast<uint32_t>(process), stage}.text());
   }
 }
 
-void Services::note_exit(size_t process, int status, bool is_own_doing) {
+Stage Services::stage_at_exit(size_t process, int status, bool is_own_doing) const {
+  const Service& service = services_[process];
   const scenario::Process& spec = spec_of(process);
+  if (!is_own_doing) {
+    return Stage::kCut;
+  }
   const bool is_as_expected = spec.expect.awaited() ? meets_expectation(spec, status, false) : status == 0;
-  const bool had_no_time =
-      services_[process].was_held_at_stop || services_[process].started_at >= spec.stop.value_or(kNever);
-  const bool was_sent_away = status == 0 && may_be_leaving(services_[process]);
-  if (is_as_expected && (is_own_doing || status != 0) && !had_no_time && !was_sent_away) {
-    note_stage(process, Stage::kFinished);
-    if (is_run(process) && !init_.spec().container && init_.has_family(process)) {
-      services_[process].is_detached = true;
-      note_for_checks(events::DeedNote{Deed::kDetaches, static_cast<uint32_t>(process)}.text());
-    }
-  } else if (!is_own_doing || had_no_time || was_sent_away) {
+  if (service.told_to_stop) {
+    return is_as_expected || status == 0 || fatal_signal(status) == spec.stop_signal ? Stage::kStopped : Stage::kFailed;
+  }
+  if (!is_as_expected) {
+    return Stage::kFailed;
+  }
+  if (service.signals_felt > 0) {
+    return Stage::kSignalled;
+  }
+  return init_.has_family(process) ? Stage::kLingers : Stage::kFinished;
+}
+
+void Services::cut_off_family(size_t process) {
+  if (std::exchange(services_[process].is_detached, false)) {
     note_stage(process, Stage::kCut);
-  } else if (services_[process].told_to_stop && fatal_signal(status) == spec.stop_signal) {
-    note_stage(process, Stage::kStopped);
-  } else {
-    note_stage(process, Stage::kFailed);
   }
 }
 
@@ -464,7 +438,9 @@ void Services::on_exit(size_t process, int status) {
   has_one_died_ |= fatal_signal(status) != 0;
   const bool is_own_doing = !is_excused(service, status);
   service.has_defied_stop &= !is_own_doing;
-  note_exit(process, status, is_own_doing);
+  const Stage stage = stage_at_exit(process, status, is_own_doing);
+  service.is_detached = stage == Stage::kLingers;
+  note_stage(process, stage);
   if (service.is_recalled) {
     schedule(process, init_.now() + kLeastReaction);
   } else if (!restart_by_policy(process, status, is_own_doing)) {
@@ -586,22 +562,6 @@ void Services::on_check_end(int status) {
 void Services::on_listening(uint16_t port) {
   if (port == init_.spec().readiness.port) {
     give(Sign::kReady);
-  }
-}
-
-void Services::on_new_listener(size_t process, uint16_t port) {
-  note_deed_once({Deed::kListens, static_cast<uint32_t>(process), std::to_string(port)});
-}
-
-void Services::on_serving(uint16_t port) {
-  if (!(giver_ && services_[*giver_].runs) && served_ports_.insert(port).second) {
-    note_deed_once({.deed = Deed::kServes, .object = std::to_string(port)});
-  }
-}
-
-void Services::on_first_write(size_t process, std::string_view path) {
-  if (!spec_of(process).is_carrier()) {
-    note_deed_once({Deed::kWrites, static_cast<uint32_t>(process), path});
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -74,14 +73,10 @@ class Services {
   void on_signal_survived(size_t process, int signal);
   // Or the handler has returned without raising it, and then either was no longer in place or has been called again.
   void on_signal_spent(size_t process, int signal);
-  void on_signal_ignored(size_t process, int signal) { services_[process].signals_sent.erase(signal); }
+  void on_signal_ignored(size_t process, int signal);
   void on_exit(size_t process, int status);
   // On an address that other guests can reach.
   void on_listening(uint16_t port);
-  // As InitProcess has them.
-  void on_new_listener(size_t process, uint16_t port);
-  void on_serving(uint16_t port);
-  void on_first_write(size_t process, std::string_view path);
   // Something that one of the processes had left behind has ended.
   void on_orphans_end();
 
@@ -101,10 +96,8 @@ class Services {
     Instant started_at = kNever;
     bool runs = false;
     bool told_to_stop = false;
-    bool is_halted = false;         // By an event's SIGSTOP.
-    bool was_held_at_stop = false;  // By that, or by a pause.
-    bool has_defied_stop = false;   // Its time to leave was over when an event struck.
-    bool has_ended = false;         // And nothing is to start it again.
+    bool has_defied_stop = false;  // Its time to leave was over when an event struck.
+    bool has_ended = false;        // And nothing is to start it again.
     bool has_succeeded = false;
     bool is_detached = false;             // It has finished, and left something running.
     bool is_crashed = false;              // A crash has killed it, or is about to.
@@ -112,9 +105,9 @@ class Services {
     bool is_kept_down = false;            // Until the end of a crash.
     bool is_recalled = false;             // The crash has ended before it had died.
     std::map<int, Instant> signals_sent;  // By events, with until when each may be the cause of its end.
-    std::map<int, Instant> first_caught;  // When it first caught each of those.
-    std::optional<int> failure_to_tell;   // The last, under `expect: warn`.
-    std::optional<int> failure_to_mend;   // Its own, until the restart that excuses it.
+    int signals_felt = 0;  // Those of them that it did not ignore, and that did not just stop or continue it.
+    std::optional<int> failure_to_tell;  // The last, under `expect: warn`.
+    std::optional<int> failure_to_mend;  // Its own, until the restart that excuses it.
     Restarts restarts;
   };
 
@@ -138,11 +131,10 @@ class Services {
   void stop(size_t process);
   void sweep(size_t process);
   [[nodiscard]] bool is_excused(const Service& service, int status) const;
-  [[nodiscard]] bool may_be_leaving(const Service& service) const;
-  void note_for_checks(std::string_view text);
   void note_stage(size_t process, events::StageNote::Stage stage);
-  void note_deed_once(const events::DeedNote& deed);
-  void note_exit(size_t process, int status, bool is_own_doing);
+  [[nodiscard]] events::StageNote::Stage stage_at_exit(size_t process, int status, bool is_own_doing) const;
+  // What it had left running is about to be killed.
+  void cut_off_family(size_t process);
   bool restart_by_policy(size_t process, int status, bool is_own_doing);
   void on_last_exit(size_t process);
   void schedule_check();
@@ -166,9 +158,6 @@ class Services {
   bool is_powered_ = false;
   bool is_held_ = false;  // By its `after`.
   bool has_settled_ = false;
-  bool has_started_any_ = false;
-  std::set<uint16_t> served_ports_;
-  std::map<std::pair<events::DeedNote::Deed, uint32_t>, std::set<uint64_t>> noted_objects_;  // Their hashes.
   bool has_one_died_ = false;  // Of a signal, since the power came on.
   std::array<bool, events::kSignNotes.size()> signs_given_{};
 };

@@ -256,11 +256,6 @@ void Supervisor::on_child_exit(int pid, int status) {
   }
 }
 
-void Supervisor::on_listening(const Process& process, uint16_t port) {
-  services_.on_new_listener(process.origin, port);
-  services_.on_listening(port);
-}
-
 bool Supervisor::may_interrupt() const {
   return services_.has_settled() || next_action_ != kNever || timeline_.has_more(spec());
 }

@@ -44,12 +44,8 @@ class Supervisor final : private InitProcess, private Services::Init {
 
  private:
   void on_child_exit(int pid, int status) override;
-  void on_listening(const Process& process, uint16_t port) override;
+  void on_listening(uint16_t port) override { services_.on_listening(port); }
   void on_signal_spent(int pid, int signal) override;
-  void on_serving(uint16_t port) override { services_.on_serving(port); }
-  void on_first_write(const Process& process, std::string_view path) override {
-    services_.on_first_write(process.origin, path);
-  }
   [[nodiscard]] bool may_interrupt() const override;
 
   [[nodiscard]] const scenario::Guest& spec() const override { return kernel_.spec(); }

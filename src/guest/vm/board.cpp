@@ -218,12 +218,6 @@ void Board::serve() {
       case SIMCLOCK_FAMILY_ENDED:
         listener_.on_family_ended(static_cast<int>(request.time));
         break;
-      case SIMCLOCK_NEW_LISTENER:
-        listener_.on_new_listener(static_cast<int>(request.time), load<uint16_t>(payload.data()));
-        break;
-      case SIMCLOCK_FIRST_WRITE:
-        listener_.on_first_write(static_cast<int>(request.time), as_text(payload));
-        break;
       case SIMCLOCK_SIGNAL_SPENT:
         listener_.on_signal_spent(static_cast<int>(request.time), payload.front());
         break;

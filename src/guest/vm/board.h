@@ -27,8 +27,6 @@ class Board {
     virtual void on_writer(Instant at, const simclock_writer& writer) = 0;
     virtual void on_writer_ended(Instant at, int pid, bool is_by_signal) = 0;
     virtual void on_family_ended(int pid) = 0;
-    virtual void on_new_listener(int pid, uint16_t port) = 0;
-    virtual void on_first_write(int pid, std::string_view path) = 0;
     virtual void on_signal_spent(int pid, int signal) = 0;
     virtual void on_notice(Instant at, const InitNotice& notice, ByteView bytes) = 0;
     virtual void on_remapping() = 0;

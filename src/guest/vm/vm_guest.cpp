@@ -1,7 +1,5 @@
 #include "guest/vm/vm_guest.h"
 
-#include <netinet/tcp.h>
-#include <netinet/udp.h>
 #include <array>
 #include <cmath>
 #include <deque>
@@ -13,7 +11,6 @@
 #include "guest/corruption_notes.h"
 #include "guest/guest.h"
 #include "guest/kernel/cpu/hidden_load.h"
-#include "guest/kernel/net/inet/port_table.h"
 #include "guest/kernel/net/ip/ip_header.h"
 #include "guest/kernel/services.h"
 #include "guest/vm/board.h"
@@ -25,23 +22,6 @@
 
 namespace simclock::vm {
 namespace {
-
-// A SYN-ACK, or a datagram from a port that is not ephemeral.
-std::optional<uint16_t> serving_port_of(ByteView bytes) {
-  const auto packet = kernel::parse_ip_packet(bytes);
-  if (!packet || packet->header.fragment_offset != 0) {
-    return std::nullopt;
-  }
-  if (packet->header.protocol == IPPROTO_TCP && packet->payload.size() >= sizeof(tcphdr)) {
-    const auto header = load<tcphdr>(packet->payload.data());
-    return header.syn != 0 && header.ack != 0 ? std::optional(ntohs(header.source)) : std::nullopt;
-  }
-  if (packet->header.protocol == IPPROTO_UDP && packet->payload.size() >= sizeof(udphdr)) {
-    const uint16_t port = ntohs(load<udphdr>(packet->payload.data()).source);
-    return port < kernel::kFirstEphemeralPort ? std::optional(port) : std::nullopt;
-  }
-  return std::nullopt;
-}
 
 using guest::OutputStream;
 using EventKind = scenario::GuestEvent::Kind;
@@ -472,9 +452,6 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   void on_packet(Instant sent, Instant departed, ByteView packet) override {
     progress_.digest = hash64(packet, progress_.digest + to_ns(sent));
     sink_->transmit(sent, departed, packet);
-    if (const auto port = serving_port_of(packet)) {
-      services_.on_serving(*port);
-    }
   }
 
   void on_output(Instant at, OutputStream stream, ByteView text) override {
@@ -494,18 +471,6 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     families_.erase(pid);
     if (board_ && !board_->is_unseen()) {
       services_.on_orphans_end();
-    }
-  }
-
-  void on_new_listener(int pid, uint16_t port) override {
-    if (const auto family = families_.find(pid); family != families_.end() && !board_->is_unseen()) {
-      services_.on_new_listener(family->second, port);
-    }
-  }
-
-  void on_first_write(int pid, std::string_view path) override {
-    if (const auto family = families_.find(pid); family != families_.end() && !board_->is_unseen()) {
-      services_.on_first_write(family->second, path);
     }
   }
 

@@ -9,6 +9,7 @@
 #include <set>
 #include <sstream>
 
+#include "events/process_notes.h"
 #include "records/analysis/saved_run.h"
 #include "records/analysis/text.h"
 
@@ -20,7 +21,6 @@ using Json = nlohmann::json;
 struct Line {
   Instant at;
   GuestId guest = 0;
-  uint32_t process = 0;
   std::string text;
 };
 
@@ -64,7 +64,7 @@ class LineCollector final : public RecordVisitor {
   void note(GuestId guest, Instant at, std::string_view text) override {
     if (const auto piece = guests_.contains(guest) ? events::AssertionNote::parse(text) : std::nullopt) {
       Line& line = open_[{guest, piece->pid}];
-      line = {at, guest, piece->process, std::move(line.text.append(piece->bytes))};
+      line = {at, guest, std::move(line.text.append(piece->bytes))};
       if (line.text.ends_with('\n') || piece->process == events::kUnknownProcess ||
           (line.text.ends_with('}') && Json::accept(as_strict_json(line.text)))) {
         lines_.push_back(std::move(line));
@@ -152,9 +152,6 @@ void add(Assertions& all, const Assertions& more) {
 }
 
 std::vector<std::string> violations(const Assertions& assertions) {
-  if (assertions.empty()) {
-    return {"no program reported any assertion"};
-  }
   std::vector<std::string> found;
   for (const auto& [key, each] : assertions) {
     if (!each.violation.empty()) {
@@ -176,27 +173,23 @@ std::vector<std::string> shortfalls(const Assertions& assertions) {
   return found;
 }
 
-Reports read_assertions(const SavedRun& run, const std::vector<GuestId>& guests) {
+Assertions read_assertions(const SavedRun& run, const std::vector<GuestId>& guests) {
   LineCollector collector(guests);
   read_outputs(run, collector);
-  Reports reports;
-  for (const auto& [at, guest, process, text] : std::move(collector).lines()) {
+  Assertions assertions;
+  for (const auto& [at, guest, text] : std::move(collector).lines()) {
     const std::string occasion = fmt::format("on {} at {} s", run.name_of(guest), seconds_text(at));
     try {
       for (const Json& report : reports_in(text)) {
         if (report.contains("antithesis_assert")) {
-          const Assertion assertion = assertion_in(report["antithesis_assert"], occasion);
-          add(reports.assertions, assertion);
-          if (assertion.reached) {
-            reports.heard[guest][process] = at;
-          }
+          add(assertions, assertion_in(report["antithesis_assert"], occasion));
         }
       }
     } catch (const std::exception& error) {
       throw std::runtime_error(fmt::format("what the SDK wrote {} cannot be read: {:.200}", occasion, error.what()));
     }
   }
-  return reports;
+  return assertions;
 }
 
 }  // namespace simclock::records

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "records/analysis/witnesses.h"
+#include "base/packet.h"
 
 namespace simclock::records {
 
@@ -30,17 +30,12 @@ using Assertions = std::map<std::string, Assertion>;
 
 void add(Assertions& all, const Assertions& more);
 
-// For people: those that one outcome has broken, whatever else happens; or that there are none at all.
+// For people: those that one outcome has broken, whatever else happens.
 std::vector<std::string> violations(const Assertions& assertions);
 // And those that still lack an outcome, which another run could supply.
 std::vector<std::string> shortfalls(const Assertions& assertions);
 
-struct Reports {
-  Assertions assertions;
-  Heard heard;  // Those that have reached one.
-};
-
 // Throws std::runtime_error for a byte that cannot be read, since it might have told of a violation.
-Reports read_assertions(const SavedRun& run, const std::vector<GuestId>& guests);
+Assertions read_assertions(const SavedRun& run, const std::vector<GuestId>& guests);
 
 }  // namespace simclock::records

@@ -60,7 +60,6 @@ class Gauge {
         return;
       }
       ++matches_[lines.guest];
-      basis_.heard[lines.guest][lines.process] = lines.at;
       if (counts) {
         values_.emplace_back();
       } else if (is_unfinished && (group.empty() || may_go_on({group.end(), line.end()}))) {
@@ -135,11 +134,21 @@ class Gauge {
   }
 
  private:
+  void widen_range(Basis::Number number) {
+    if (basis_.least && std::isnan(basis_.least->value)) {
+      return;
+    }
+    const bool replaces_both = !basis_.least || std::isnan(number.value);
+    basis_.least = replaces_both || number.value < basis_.least->value ? number : basis_.least;
+    basis_.most = replaces_both || number.value > basis_.most->value ? number : basis_.most;
+  }
+
   long double take(Basis::Writer writer, long double number) {
+    widen_range({number, writer.first});
     if (metric_->reduction == Metric::Reduction::kFirst) {
-      basis_.own_figures.try_emplace(writer, number);
+      basis_.own_figures.try_emplace(writer, Basis::OwnFigure{number, values_.size()});
     } else if (metric_->reduction == Metric::Reduction::kLast) {
-      basis_.own_figures[writer] = number;
+      basis_.own_figures[writer] = {number, values_.size()};
     }
     return values_.emplace_back(number);
   }
@@ -149,17 +158,14 @@ class Gauge {
                           re2::StringPiece first) {
     if (metric_->reduction == Metric::Reduction::kLast) {
       later_numbers_.clear();
-      basis_.own_later_figures.erase(writer);
     }
     for (std::array<re2::StringPiece, 2> match{first, first};
          !match[1].empty() && pattern_->Match(line, match[0].end() - line.begin(), line.size(), RE2::UNANCHORED,
                                               match.data(), match.size());) {
       if (const long double number = number_in(match[1]); !std::isnan(number)) {
         later_numbers_.push_back(number);
-        if (metric_->reduction == Metric::Reduction::kLast) {
-          basis_.own_later_figures[writer] = number;
-        }
-      } else if (!match[1].empty() && metric_->reduction != Metric::Reduction::kFirst) {
+        widen_range({number, writer.first});
+      } else if (!match[1].empty()) {
         basis_.omission = fmt::format("the metric {} matches a line of {} again, with no number", metric_->name, name);
       }
     }

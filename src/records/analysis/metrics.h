@@ -2,11 +2,11 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
-#include "records/analysis/witnesses.h"
 #include "scenario/scenario.h"
 
 namespace simclock::records {
@@ -15,12 +15,22 @@ struct SavedRun;
 
 // What a metric's figure does not show, and a check must know.
 struct Basis {
-  Heard heard;
-  using Writer = std::pair<GuestId, uint32_t>;      // With the scenario's process.
-  std::map<Writer, long double> own_figures;        // If the figure is the first or last of several writers'.
-  std::map<Writer, long double> own_later_figures;  // For `last`, of those whose last line matches again.
-  std::optional<long double> with_later_numbers;    // If any line matches more than once.
-  std::string omission;                             // For people: output that had to be left out, if any.
+  using Writer = std::pair<GuestId, uint32_t>;  // With the scenario's process.
+  struct Number {
+    long double value = 0;  // NaN for what is no number.
+    GuestId guest = 0;
+  };
+  struct OwnFigure {
+    long double value = 0;
+    size_t place = 0;  // Among all the numbers.
+  };
+
+  std::map<Writer, OwnFigure> own_figures;        // If the figure is the first or last of several writers'.
+  std::optional<long double> with_later_numbers;  // If any line matches more than once.
+  // Of all that matched, with the later matches in a line. Both are the first that is no number, if there is one.
+  std::optional<Number> least;
+  std::optional<Number> most;
+  std::string omission;  // For people: output that had to be left out, if any.
 };
 
 // A sum or a mean, whose last digits no guest printed.

@@ -5,13 +5,15 @@ const checks = Object.entries(data.summary.checks ?? {}).sort(([, a], [, b]) => 
 
 function checksBanner() {
   const mostShown = 6;
-  const failed = checks.filter(([, { passed }]) => !passed).length;
+  const unheard = checks.filter(([, { inconclusive }]) => inconclusive).length;
+  const failed = checks.filter(([, { passed }]) => !passed).length - unheard;
   return element("div", { class: `verdict ${data.summary.verdict === "passed" ? "good" : "bad"}`, id: "checks" },
     element("strong", {}, failed ? `The experiment failed ${failed} of ${counted(checks.length, "check")}`
+      : data.summary.verdict === "inconclusive" ? `The experiment is inconclusive in ${unheard} of ${counted(checks.length, "check")}`
       : data.summary.verdict !== "passed" ? "The experiment failed, since its run did not complete"
         : `The experiment passed ${counted(checks.length, "check")}`),
-    checks.slice(0, Math.max(mostShown, failed)).map(([name, { passed, detail }]) =>
-      element("p", { class: "check" }, badge(passed ? "good" : "bad", passed ? "passed" : "failed"), ` ${name}`, detail && `: ${detail}`)));
+    checks.slice(0, Math.max(mostShown, failed + unheard)).map(([name, { passed, inconclusive, detail }]) =>
+      element("p", { class: "check" }, badge(passed ? "good" : "bad", passed ? "passed" : inconclusive ? "inconclusive" : "failed"), ` ${name}`, detail && `: ${detail}`)));
 }
 
 // The stretch of bins around the highest, in which the value stays above half of that.

@@ -134,7 +134,7 @@ function verdictCards() {
   const mostRows = 100;
   const columns = [["run", ({ name }) => name], ["what was found", ({ detail }) => element("pre", {}, detail)],
                    ["to repeat it", ({ command }) => element("pre", {}, command)]];
-  const cards = data.failures.map(({ title, detail, runs }) => card({ title, wide: true, tools: [badge("bad", "failed")] },
+  const cards = data.failures.map(({ title, detail, runs, is_inconclusive }) => card({ title, wide: true, tools: [badge("bad", is_inconclusive ? "inconclusive" : "failed")] },
     detail && element("pre", {}, detail),
     runs.length > mostRows && note(`runs.csv and junit.xml have those past the first ${mostRows}.`),
     runs.length > 0 && table(columns, runs.slice(0, mostRows))));

@@ -11,6 +11,7 @@
 #include "scenario/document/budget.h"
 #include "scenario/guests/accounts.h"
 #include "scenario/guests/words.h"
+#include "scenario/patterns.h"
 #include "scenario/units.h"
 
 namespace simclock::scenario {
@@ -41,6 +42,7 @@ struct Settings {
     field.read("stop_signal", process.stop_signal, parse_signal);
     field.read("restart", process.restart, parse_restart);
     field.read("expect", process.expect, parse_expectation);
+    field.read("done", process.done, parse_pattern);
     has_expect |= field.find("expect").has_value();
     if (!has_expect) {
       const bool never_ends = process.restart.policy == Restart::Policy::kAlways;
@@ -256,7 +258,7 @@ std::vector<Process> read_processes(const Field& field, const Guest& guest, Prog
   for (const Field& item : is_one_command(run) ? std::vector{run} : run.items()) {
     Settings settings = defaults;
     if (item.is_map()) {
-      item.allow_keys({"command", "start", "stop", "stop_signal", "expect", "env", "restart"});
+      item.allow_keys({"command", "start", "stop", "stop_signal", "expect", "done", "env", "restart"});
       settings.read(item, random);
     }
     const Field command = item.is_map() ? item.require("command") : item;

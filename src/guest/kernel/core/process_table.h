@@ -17,11 +17,7 @@ class InitProcess {
   // As Services has it.
   virtual void on_signal_spent(int pid, int signal) = 0;
   // On a TCP port that other guests can reach.
-  virtual void on_listening(const Process& process, uint16_t port) = 0;
-  // It takes another guest's TCP connection, or sends one a datagram from a port that is not ephemeral.
-  virtual void on_serving(uint16_t port) = 0;
-  // Of that process's family to a regular file.
-  virtual void on_first_write(const Process& process, std::string_view path) = 0;
+  virtual void on_listening(uint16_t port) = 0;
   // Whether the scenario, or the run's end, is yet to do anything to the guest.
   [[nodiscard]] virtual bool may_interrupt() const = 0;
 

@@ -3,6 +3,7 @@
 
 #include <climits>
 
+#include "guest/kernel/antithesis/sdk_outlets.h"
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/file.h"
@@ -115,6 +116,7 @@ Result<Image> find_image(Process& process, ExecRequest request) {
   program.executable = std::move(file.contents);
   program.arguments = std::move(request.arguments);
   program.environment = std::move(request.environment);
+  add_sdk_variables(process.kernel(), program.environment);
   choose_ids(process, image.file->backing_node()->attributes(), program);
   program.stack_bytes = stack_bytes(process);
   process.kernel().random().fill(program.random_bytes);

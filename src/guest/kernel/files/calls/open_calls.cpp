@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
+#include "guest/kernel/antithesis/sdk_outlets.h"
 #include "guest/kernel/files/calls/calls.h"
 #include "guest/kernel/files/calls/source_wait.h"
 #include "guest/kernel/files/tree/names.h"
@@ -92,8 +93,10 @@ SyscallResult sys_openat(Thread& thread, int folder, UserString path, int flags,
   Process& process = thread.process();
   flags = heeded(flags);
   TRY(thread.check_room_for_file());
-  const auto [node, is_new] = TRY(find_or_create(process, folder, TRY(read_path(path)), flags, mode & ALLPERMS));
-  return open_node(thread, node, flags, is_new);
+  const std::string name = TRY(read_path(path));
+  const auto [node, is_new] = TRY(find_or_create(process, folder, name, flags, mode & ALLPERMS));
+  const std::shared_ptr<Node> outlet = sdk_outlet_for(process, name, flags);
+  return open_node(thread, outlet ? outlet : node, flags, is_new);
 }
 
 SyscallResult sys_open(Thread& thread, UserString path, int flags, uint32_t mode) {

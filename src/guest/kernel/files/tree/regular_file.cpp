@@ -311,7 +311,6 @@ Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
     filled_.add(Pages::touched_by(offset, done));
   }
   if (done > 0) {
-    note_writer();
     after_change(ordered_data_ && ordered_data_->note_write(offset, done, old_size) ? Change::kAny
                                                                                     : Change::kOnlyTimes);
   }
@@ -403,7 +402,6 @@ std::shared_ptr<machine::Mappable> RegularFile::map(bool may_write, bool writes,
   }
   auto mapping = std::make_shared<Mapping>(shared_as<RegularFile>(), may_write, std::move(claim));
   if (writes) {
-    note_writer();
     mapping->on_writable();
   }
   return mapping;
@@ -559,18 +557,6 @@ uint64_t RegularFile::take_room(uint64_t offset, uint64_t length) {
   }
   mark_modified(Change::kOnlyTimes);
   return taken;
-}
-
-void RegularFile::note_writer() {
-  Kernel& kernel = volume().kernel();
-  if (kernel.scheduler().idle()) {
-    return;
-  }
-  if (const Process& process = kernel.scheduler().current().process();
-      std::ranges::count(writers_, process.origin) == 0) {
-    writers_.push_back(process.origin);
-    kernel.processes().init->on_first_write(process, path());
-  }
 }
 
 void RegularFile::after_change(Change change) {

@@ -151,8 +151,6 @@ class RegularFile final
   void clear_tail_for(uint64_t new_size);
   OrderedData& changing_data();
   void note_unsynced();
-  // A check must know whose report the file is.
-  void note_writer();
   void add_writable_mapping();
   void drop_writable_mapping();
   // See Mappable.
@@ -185,7 +183,6 @@ class RegularFile final
   PageSet filled_;    // Of memory that takes no room: its pages, but for those that only unwatched mappings have used.
   PageSet presumed_;  // What the faults of thinned mappings have stood for: see PageTables.
   uint64_t changes_ = 0;
-  std::vector<uint32_t> writers_;  // By Process::origin.
   ChangeAges ages_;
   SyncLosses losses_;
   uint32_t mappings_ = 0;

@@ -115,9 +115,6 @@ Status UdpSocket::finish_datagram(const Flow& flow, MutableByteView datagram) {
     return Errno{EINVAL};
   }
   ++ip().counters.udp_sent;
-  if (flow.local.port < kFirstEphemeralPort && !ip().is_local(flow.remote.host)) {
-    kernel_.processes().init->on_serving(flow.local.port);
-  }
   write_udp_header(flow, datagram);
   if (options_.has(option::kNoChecksum) && flow.remote.host != kIpv6Loopback) {
     std::ranges::fill(datagram.subspan(offsetof(udphdr, check), sizeof(udphdr::check)), 0);

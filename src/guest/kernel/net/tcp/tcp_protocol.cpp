@@ -83,9 +83,6 @@ void TcpProtocol::receive_unmatched(const Flow& flow, int interface, const tcp::
   } else if (opens_connection(segment) && !listener->can_queue()) {
     ++ip_.counters.tcp_listen_overflows;
   } else if (opens_connection(segment)) {
-    if (!kernel_.network().ip().is_local(flow.remote.host)) {
-      kernel_.processes().init->on_serving(flow.local.port);
-    }
     const EndpointPtr endpoint = add_endpoint(flow, listener->options());
     endpoint->awaits_handshake = true;
     endpoint->connection().accept(now(), segment);

@@ -143,7 +143,7 @@ Status TcpSocket::connect_outcome() {
   return Errno{error != 0 ? error : ECONNABORTED};
 }
 
-Status TcpSocket::listen(Thread& thread, uint32_t backlog) {
+Status TcpSocket::listen(Thread& /*thread*/, uint32_t backlog) {
   if (endpoint_) {
     return Errno{EINVAL};
   }
@@ -156,7 +156,7 @@ Status TcpSocket::listen(Thread& thread, uint32_t backlog) {
     }
     listener_ = std::make_unique<Listener>();
     if (overlap(flow_.local.host, ip().address()) && overlap(versions(), IpVersions::k4)) {
-      kernel_.processes().init->on_listening(thread.process(), flow_.local.port);
+      kernel_.processes().init->on_listening(flow_.local.port);
     }
   }
   listener_->backlog = backlog;

@@ -23,11 +23,9 @@ enum simclock_request_kind {
   SIMCLOCK_WRITER,        // The payload is the simclock_writer of the output that follows.
   SIMCLOCK_WRITER_ENDED,  // `time` is its pid. The payload is one byte, which is 1 if a signal has ended it.
   SIMCLOCK_CONTROL,       // From init.
-  // These four get no reply, and `time` is the pid of a process that init has started.
+  // These two get no reply, and `time` is the pid of a process that init has started.
   SIMCLOCK_FAMILY_ENDED,  // It has ended, and so has all that descends from it.
   SIMCLOCK_SIGNAL_SPENT,  // The payload is one byte: a signal from init, as Services::on_signal_spent has it.
-  SIMCLOCK_NEW_LISTENER,  // The payload is the 16 bits of a TCP port that other guests can reach.
-  SIMCLOCK_FIRST_WRITE,   // The payload is the path of a regular file.
   // A program is held up by pages that the host had dropped. It depends on real time, and gets no reply.
   SIMCLOCK_REMAPPING,
 

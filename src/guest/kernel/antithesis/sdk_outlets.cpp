@@ -1,0 +1,53 @@
+#include "guest/kernel/antithesis/sdk_outlets.h"
+
+#include <fcntl.h>
+
+#include "guest/kernel/files/calls/calls.h"
+#include "guest/kernel/files/tree/regular_file.h"
+#include "guest/kernel/files/tree/volume.h"
+
+extern "C" const uint8_t simclock_voidstar_start[], simclock_voidstar_end[];
+
+namespace simclock::kernel {
+namespace {
+
+constexpr std::string_view kLocalOutput = "ANTITHESIS_SDK_LOCAL_OUTPUT=";
+// Scripts, which have no SDK, append their reports to sdk.jsonl there.
+constexpr std::string_view kOutputFolder = "ANTITHESIS_OUTPUT_DIR=";
+
+std::shared_ptr<Node> make_voidstar(Kernel& kernel) {
+  const auto file = kernel.files().volume().new_memory_file("libvoidstar.so", 0, 0);
+  Bytes image(simclock_voidstar_start, simclock_voidstar_end);
+  UserBuffer bytes = UserBuffer::from_kernel(image);
+  return file->write(0, bytes) ? file : nullptr;
+}
+
+}  // namespace
+
+void add_sdk_variables(const Kernel& kernel, std::vector<std::string>& environment) {
+  if (!kernel.spec().reports_assertions) {
+    return;
+  }
+  std::erase_if(environment, [](const std::string& each) { return each.starts_with(kLocalOutput); });
+  environment.push_back(std::string(kLocalOutput) + scenario::kAssertionDevice);
+  if (std::ranges::none_of(environment, [](const std::string& each) { return each.starts_with(kOutputFolder); })) {
+    environment.push_back(std::string(kOutputFolder) + "/tmp");
+  }
+}
+
+std::shared_ptr<Node> sdk_outlet_for(Process& process, std::string_view path, int flags) {
+  if (!process.kernel().spec().reports_assertions || (flags & (O_PATH | O_DIRECTORY)) != 0) {
+    return nullptr;
+  }
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  if ((flags & O_ACCMODE) == O_RDONLY) {
+    return name == "libvoidstar.so" ? make_voidstar(process.kernel()) : nullptr;
+  }
+  if (name != "sdk.jsonl") {
+    return nullptr;
+  }
+  const auto device = find_node(process, AT_FDCWD, scenario::kAssertionDevice);
+  return device ? *device : nullptr;
+}
+
+}  // namespace simclock::kernel

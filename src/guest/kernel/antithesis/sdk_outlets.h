@@ -1,0 +1,24 @@
+#pragma once
+
+// Antithesis's SDKs report to a library if there is one, and otherwise to a file that a variable names. In a guest
+// whose assertions a check judges, each of those leads to scenario::kAssertionDevice, whatever the image holds and
+// whatever its scripts do to the environment.
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "guest/kernel/core/kernel.h"
+
+namespace simclock::kernel {
+
+class Node;
+
+// For each program that starts.
+void add_sdk_variables(const Kernel& kernel, std::vector<std::string>& environment);
+
+// What to open in place of the file that was found at `path`. Null for the file itself.
+std::shared_ptr<Node> sdk_outlet_for(Process& process, std::string_view path, int flags);
+
+}  // namespace simclock::kernel

@@ -1,0 +1,1 @@
+simclock_library(verdict LINKS simclock_record_analysis)

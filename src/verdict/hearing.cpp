@@ -1,0 +1,165 @@
+#include "verdict/hearing.h"
+
+#include <fmt/format.h>
+
+#include "base/utf8.h"
+#include "events/line_ends.h"
+#include "records/analysis/history.h"
+#include "records/analysis/log_lines.h"
+#include "scenario/patterns.h"
+
+namespace simclock::verdict {
+
+using scenario::ProcessId;
+
+class Hearing::StageReader final : public records::RecordVisitor {
+ public:
+  explicit StageReader(std::map<ProcessId, Career>& careers) : careers_(careers) {}
+
+ private:
+  void note(GuestId guest, Instant at, std::string_view text) override {
+    const auto note = events::StageNote::parse(text);
+    if (!note) {
+      return;
+    }
+    Career& career = careers_[{guest, note->process}];
+    if (note->stage == Stage::kBegun) {
+      ++career.lives;
+      career.last_began = at;
+    }
+    // An event that keeps a process from starting again does not change how its last life ended.
+    if (note->stage != Stage::kCut || career.stage == Stage::kBegun || career.stage == Stage::kLingers) {
+      career.stage = note->stage;
+    }
+  }
+
+  std::map<ProcessId, Career>& careers_;
+};
+
+Hearing::Hearing(const records::SavedRun& run, const scenario::Scenario& scenario) : run_(run), scenario_(scenario) {
+  StageReader reader(careers_);
+  read_outputs(run, reader);
+  read_done_lines();
+}
+
+void Hearing::read_done_lines() {
+  std::map<std::string, std::unique_ptr<RE2>> patterns;
+  for (const auto& [id, career] : careers_) {
+    if (const std::string& done = spec_of(id).done; !done.empty() && !patterns.contains(done)) {
+      patterns[done] = scenario::compile_pattern(done);
+    }
+  }
+  if (patterns.empty()) {
+    return;
+  }
+  records::LogMerger merger(run_, {}, false, [&](const records::LogLines& lines) {
+    const auto found = careers_.find({lines.guest, lines.process});
+    if (found == careers_.end() || spec_of(found->first).done.empty() || lines.at <= found->second.last_began) {
+      return;
+    }
+    // A line counts only once it is whole.
+    const bool is_whole = lines.ending == records::LogLines::Ending::kNewline;
+    const size_t end = is_whole ? lines.text.size() : lines.text.rfind('\n');
+    if (end == std::string_view::npos) {
+      return;
+    }
+    const RE2& pattern = *patterns.at(spec_of(found->first).done);
+    const std::string text = valid_utf8(lines.text.substr(0, end));
+    records::LogLines{.text = text}.for_each([&](uint64_t, std::string_view line) {
+      found->second.is_done |= RE2::PartialMatch(events::as_matched(line, pattern), pattern);
+    });
+  });
+  merger.keeps_writers_apart = true;
+  merger.read_all();
+}
+
+const scenario::Process& Hearing::spec_of(ProcessId id) const {
+  return scenario_.guests.at(id.guest).processes.at(id.process);
+}
+
+Hearing::Career Hearing::career_of(ProcessId id) const {
+  const auto found = careers_.find(id);
+  return found == careers_.end() ? Career{} : found->second;
+}
+
+// Each guest that an `exec` may pick has a process for it.
+bool Hearing::went_to_another(ProcessId id) const {
+  if (spec_of(id).role != scenario::Process::Role::kExec || careers_.contains(id)) {
+    return false;
+  }
+  return std::ranges::none_of(scenario_.guests[id.guest].events, [&](const scenario::GuestEvent& event) {
+    if (event.kind != scenario::GuestEvent::Kind::kExec || event.value != id.process) {
+      return false;
+    }
+    if (event.pick == scenario::kNoPick) {
+      return true;
+    }
+    const events::Decisions& decisions = decisions_ ? *decisions_ : decisions_.emplace(decisions_of(run_));
+    return !decisions.guest_of(event.pick) || decisions.is_called_off(event.pick) ||
+           decisions.hits(event.pick, id.guest);
+  });
+}
+
+bool Hearing::is_heard(ProcessId id) const {
+  const Career career = career_of(id);
+  return career.is_done || (career.lives == 1 && career.stage == Stage::kFinished) || went_to_another(id);
+}
+
+std::string Hearing::describe(ProcessId id) const {
+  return fmt::format("{} on {}", events::name_of(spec_of(id)), scenario_.guests[id.guest].name);
+}
+
+std::string Hearing::explain_reporter(ProcessId id) const {
+  const Career career = career_of(id);
+  const scenario::Process& spec = spec_of(id);
+  constexpr const char* kIfNoReporter =
+      "If the check does not need it, name the guests that report in the check's `from`, or give it `expect: running` "
+      "or `expect: any`";
+  if (career.lives == 0) {
+    return fmt::format("{} never started. {}", describe(id), kIfNoReporter);
+  }
+  const std::map<Stage, const char*> endings{
+      {Stage::kBegun, "was still running at the end"},
+      {Stage::kStopped, "was ended by its `stop`"},
+      {Stage::kCut, "was cut short"},
+      {Stage::kFailed, "failed"},
+      {Stage::kSignalled, "exited after an event's signal"},
+      {Stage::kLingers, "left a process running"},
+      {Stage::kFinished, "ran more than once"},
+  };
+  if (!spec.done.empty()) {
+    return fmt::format("{} {}, and its last life printed no line that matches its `done`", describe(id),
+                       endings.at(career.stage));
+  }
+  return fmt::format("{} {}, so it may have had more to say. If a line ends its report, give it `done: PATTERN`. {}",
+                     describe(id), endings.at(career.stage), kIfNoReporter);
+}
+
+std::optional<std::string> Hearing::find_unheard(const scenario::Cast& cast) const {
+  // Releases up to 0.10.0 did not note when a process began.
+  const auto has_begun = [](const auto& each) { return each.second.lives > 0; };
+  if (scenario_.checks.front().is_of_earlier_rule && std::ranges::none_of(careers_, has_begun)) {
+    return std::nullopt;
+  }
+  const auto is_unheard = [this](ProcessId id) { return !is_heard(id); };
+  if (const auto first = std::ranges::find_if(cast.reporters, is_unheard); first != cast.reporters.end()) {
+    const auto others = std::count_if(first + 1, cast.reporters.end(), is_unheard);
+    return explain_reporter(*first) + (others > 0 ? fmt::format(". The check did not hear {} more", others) : "");
+  }
+  for (const ProcessId id : cast.servers) {
+    const Career career = career_of(id);
+    if (career.lives == 0) {
+      return fmt::format("the server {} never started. If the check does not need it, give it `expect: any`",
+                         describe(id));
+    }
+    if (career.stage != Stage::kBegun && career.stage != Stage::kCut && career.stage != Stage::kStopped) {
+      return fmt::format(
+          "the server {} had ended of itself, and was down at the end. If the check does not need it, give it "
+          "`expect: any`",
+          describe(id));
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace simclock::verdict

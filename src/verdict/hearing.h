@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "events/decisions.h"
+#include "events/process_notes.h"
+#include "scenario/reporters.h"
+
+namespace simclock::records {
+struct SavedRun;
+}
+
+namespace simclock::verdict {
+
+// Which of a run's processes have said all that they had to say. One has if it ran once, by itself, to its expected
+// exit, and all that it started has ended too; or if it printed its `done` line in its last life. Nothing else counts,
+// since sound and failing runs can otherwise have the same records. See
+// journal/decisions/verdict/declared-reporters.md.
+class Hearing {
+ public:
+  Hearing(const records::SavedRun& run, const scenario::Scenario& scenario);
+
+  // For people: who was not heard, and the declaration that would help. Nothing if all were.
+  [[nodiscard]] std::optional<std::string> find_unheard(const scenario::Cast& cast) const;
+
+ private:
+  using Stage = events::StageNote::Stage;
+  class StageReader;
+
+  struct Career {
+    uint32_t lives = 0;
+    Instant last_began{};
+    Stage stage = Stage::kCut;  // Of its last life.
+    bool is_done = false;
+  };
+
+  void read_done_lines();
+  [[nodiscard]] const scenario::Process& spec_of(scenario::ProcessId id) const;
+  [[nodiscard]] Career career_of(scenario::ProcessId id) const;
+  [[nodiscard]] bool went_to_another(scenario::ProcessId id) const;
+  [[nodiscard]] bool is_heard(scenario::ProcessId id) const;
+  [[nodiscard]] std::string describe(scenario::ProcessId id) const;
+  [[nodiscard]] std::string explain_reporter(scenario::ProcessId id) const;
+
+  const records::SavedRun& run_;
+  const scenario::Scenario& scenario_;
+  std::map<scenario::ProcessId, Career> careers_;       // Of those that have begun, or were kept from that.
+  mutable std::optional<events::Decisions> decisions_;  // They take another pass over the output.
+};
+
+}  // namespace simclock::verdict

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <set>
+
+#include "records/analysis/metrics.h"
+#include "records/analysis/saved_run.h"
+#include "verdict/finding.h"
+#include "verdict/hearing.h"
+
+namespace simclock::verdict {
+
+// Makes the checks of a run that has ended. A check passes only if it has heard everybody, and has understood
+// everything. It fails only if nothing that went unheard could have saved it, and is otherwise inconclusive.
+class Judge {
+ public:
+  // `finished` is as for records::measure.
+  Judge(const scenario::Scenario& scenario, const std::filesystem::path& results, std::set<GuestId> finished);
+
+  // It runs no command, but leaves it pending.
+  Finding make(const scenario::Check& check);
+
+ private:
+  Finding check_metric(const scenario::Check& check, const std::optional<std::string>& unheard);
+  [[nodiscard]] Finding check_assertions(const scenario::Check& check, const std::optional<std::string>& unheard) const;
+
+  const scenario::Scenario& scenario_;
+  records::SavedRun run_;
+  std::set<GuestId> finished_;
+  Hearing hearing_;
+  std::optional<records::Measurements> measured_;
+};
+
+}  // namespace simclock::verdict
