@@ -80,6 +80,20 @@ def ceph(options: Options) -> Figures:
         return whole_figures(results)
 
 
+def repair(options: Options) -> Figures:
+    """At its small size, with the same image. `--set vars.osds=600` gives the full size."""
+    with experiment("corvid/repair.yaml", [*setting("vars.osds=120"), *hosts(options, ONE_MACHINE)]) as results:
+        metrics = results.summary["metrics"]
+        lost = next(event["at_ns"] for event in results.summary["events"] if event["action"] == "kill") / 1e9
+        out, healed = lost + metrics["out_s"], lost + metrics["healed_s"]
+        slowdowns = {
+            "slowdown from the rack's loss until healed": results.rate("wall_seconds", lost, healed),
+            "slowdown while data moves": results.rate("wall_seconds", out, healed),
+            "whole-command slowdown": results.wall_seconds / results.summary["virtual_seconds"],
+        }
+        return slowdowns | whole_figures(results) | dict(metrics)
+
+
 def pairs(options: Options) -> Figures:
     gigabytes = 128 * 50 / 1000
     figures = {}
@@ -247,7 +261,7 @@ TARGETS = (hello, wan, dc, store, mesh, pairs, incast, trace_cost, checkpoint_co
 TWINS = (zookeeper, postgresql, copies)
 BREADTH = (crowded_host, hot_servers, wan_windows, dc_windows, ten_cells, irregular, link_failures, idle, bulk, hour)
 BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
-    benchmark.__name__: benchmark for benchmark in (*TARGETS, *TWINS, *BREADTH, ceph)
+    benchmark.__name__: benchmark for benchmark in (*TARGETS, *TWINS, *BREADTH, ceph, repair)
 }
 
 

@@ -1,8 +1,10 @@
 #!/usr/bin/python3
-"""What corvid-ceph's clients do. Each step exits with 0 once it is done, which lets the next begin."""
+"""The steps of corvid-ceph and corvid-repair. Each step exits with 0 once it is done, which lets the next begin."""
 
 import json
 import random
+import signal
+import subprocess
 import sys
 import time
 from collections.abc import Callable
@@ -15,6 +17,8 @@ POOL = "corvid"
 OBJECT_BYTES = 1 << 20
 COPIES = 3
 REQUESTS_AT_ONCE = 4
+# The monitor commits those together, about once a second.
+MOVES_AT_ONCE = 500
 # A UUID ends in twelve digits.
 FIRST_UUID = 100_000_000_000
 
@@ -56,6 +60,21 @@ def make_pool(cluster: Any, osds: str, groups: str) -> None:
     await_clean(cluster, int(osds), int(groups), 0)
 
 
+def even_out(cluster: Any, osds: str, groups: str) -> None:
+    """As Ceph's balancer would in time. By chance alone, some of 600 OSDs would get nearly twice their share."""
+    subprocess.run(["ceph", "osd", "getmap", "-o", "/tmp/map"], check=True)
+    limits = ["--upmap-deviation", "1", "--upmap-max", groups]
+    subprocess.run(["osdmaptool", "/tmp/map", "--upmap", "/tmp/moves", *limits], check=True)
+    with open("/tmp/moves") as lines:
+        moves = [line.split()[3:] for line in lines]
+    for_each(
+        len(moves),
+        lambda move: ask(cluster, "osd pg-upmap-items", pgid=moves[move][0], id=[*map(int, moves[move][1:])]),
+        MOVES_AT_ONCE,
+    )
+    await_clean(cluster, int(osds), int(groups), 0)
+
+
 def contents(name: str) -> bytes:
     return random.Random(name).randbytes(OBJECT_BYTES)
 
@@ -68,6 +87,18 @@ def write(cluster: Any, client: str, objects: str) -> None:
 
 def await_repair(cluster: Any, osds: str, objects: str) -> None:
     start = time.monotonic()
+    await_clean(cluster, int(osds), 1, int(objects))
+    print(f"healed after {time.monotonic() - start:.1f} s")
+
+
+def time_repair(cluster: Any, osds: str, objects: str) -> None:
+    """From the signal that comes with the rack's loss. Data moves once its OSDs are out."""
+    print("ready", flush=True)
+    signal.sigwait([signal.SIGUSR1])
+    start = time.monotonic()
+    while ask(cluster, "osd stat")["num_in_osds"] > int(osds):
+        time.sleep(0.25)
+    print(f"out after {time.monotonic() - start:.1f} s")
     await_clean(cluster, int(osds), 1, int(objects))
     print(f"healed after {time.monotonic() - start:.1f} s")
 
@@ -87,12 +118,15 @@ def check(cluster: Any, client: str, objects: str) -> None:
 STEPS: dict[str, Callable[[Any, str, str], None]] = {
     "register": register,
     "make-pool": make_pool,
+    "even-out": even_out,
     "write": write,
     "await-repair": await_repair,
+    "time-repair": time_repair,
     "check": check,
 }
 
 if __name__ == "__main__":
     step, first, second = sys.argv[1:]
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])  # Before librados starts its threads.
     with rados.Rados(conffile="/etc/ceph/ceph.conf") as connected:
         STEPS[step](connected, first, second)

@@ -17,8 +17,9 @@ class Random {
  public:
   explicit Random(uint64_t seed) : state_(scramble(seed)) {}
 
+  uint64_t word() { return scramble(state_ += 0x9e3779b97f4a7c15); }
   // In [0, 1).
-  double uniform() { return static_cast<double>(scramble(state_ += 0x9e3779b97f4a7c15) >> 11) * 0x1p-53; }
+  double uniform() { return static_cast<double>(word() >> 11) * 0x1p-53; }
   double exponential(double rate) { return -std::log(1 - uniform()) / rate; }
 
  private:
