@@ -1,6 +1,5 @@
 #include "base/secrets.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -12,7 +11,6 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
-#include "base/file_descriptor.h"
 #include "base/on_exit.h"
 #include "base/packed_streams.h"
 
@@ -22,7 +20,7 @@ namespace {
 constexpr size_t kKeyBytes = kKeyPrefix.size() + kKeyDigits;
 // In any form, with the line ends and indentation within it.
 constexpr size_t kMostBytesOfAKey = 512;
-// Unpacking is a hundred times as slow as searching, and every worker reads each file that its guests open.
+// Of an archive that is in no file of its own, and so must be kept in memory.
 constexpr size_t kMostPackedBytes = 8 << 20;
 constexpr size_t kMostUnpackedBytes = 16 << 20;
 
@@ -173,11 +171,16 @@ bool holds_key(std::string_view bytes) {
   return finder.has_found();
 }
 
-bool has_key_packed_anywhere(const std::filesystem::path& path, uint64_t start) {
-  const size_t size = std::filesystem::file_size(path);
-  void* bytes = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, FileDescriptor::open(path, O_RDONLY).get(), 0);
+bool KeyFinder::has_found_in_whole(int descriptor, uint64_t start) const {
+  if (has_found_ || !packed_) {
+    return has_found_;
+  }
+  struct stat status {};
+  check_call(fstat(descriptor, &status), "cannot read an archive");
+  const size_t size = status.st_size;
+  void* bytes = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, descriptor, 0);
   if (bytes == MAP_FAILED) {
-    throw_errno("cannot read " + path.string());
+    throw_errno("cannot read an archive");
   }
   const OnExit unmap([&] { munmap(bytes, size); });
   const std::string_view file = std::string_view(static_cast<const char*>(bytes), size).substr(start);
@@ -192,10 +195,12 @@ bool has_key_packed_anywhere(const std::filesystem::path& path, uint64_t start) 
     allowance -= std::min(allowance, part.size());
     return allowance > 0;
   };
-  for_each_packed_stream(is_packed(file) ? file : "", search, [&] {
+  const auto is_done = [&] {
     is_found = std::exchange(finder, {}).has_found();
     return is_found || allowance == 0;
-  });
+  };
+  // By reference, since a copy would come from a guest's arena.
+  for_each_packed_stream(file, std::cref(search), std::cref(is_done));
   return is_found;
 }
 

@@ -3,7 +3,7 @@
 // What an agent keeps from guests. It is known by its contents and not by its path, so every copy is kept from them
 // too, and all the agents of a machine give the same answers.
 
-#include <filesystem>
+#include <cstdint>
 #include <functional>
 #include <optional>
 #include <string>
@@ -24,8 +24,10 @@ inline constexpr size_t kKeyDigits = 51;
 class KeyFinder {
  public:
   void add(std::string_view bytes);
-  // Call it once all are given.
+  // Call one of these once all are given. The second reads them again if they are an archive, to unpack all of it.
+  // They fill that file from `start` on.
   [[nodiscard]] bool has_found() const;
+  [[nodiscard]] bool has_found_in_whole(int descriptor, uint64_t start = 0) const;
   [[nodiscard]] bool is_of_archive() const { return packed_.has_value(); }
 
  private:
@@ -37,8 +39,6 @@ class KeyFinder {
 };
 
 [[nodiscard]] bool holds_key(std::string_view bytes);
-// Unpacks all of the archive that fills a file from `start` on, which is too slow for every worker to do.
-[[nodiscard]] bool has_key_packed_anywhere(const std::filesystem::path& path, uint64_t start = 0);
 
 // The folder of an agent's runs has this name, and lies beside a file with the second.
 inline constexpr std::string_view kRunsFolder = "runs";

@@ -79,7 +79,7 @@ std::string checksum_of(const std::string& path, Duration file_time) {
     checksum.add(chunk);
     finder.add(as_text(chunk));
   }
-  return std::string(finder.has_found() ? Sighting::kClosed : as_text(bytes_of(checksum.value())));
+  return std::string(finder.has_found_in_whole(file.get()) ? Sighting::kClosed : as_text(bytes_of(checksum.value())));
 }
 
 }  // namespace

@@ -61,8 +61,8 @@ BundleEntry pack(const scenario::BundledFile& file, bool in_setup) {
     });
     entry.sent_as = summer.finish(size);
   }
-  if (finder.has_found() ||
-      (finder.is_of_archive() && !fs::is_symlink(status) && has_key_packed_anywhere(file.source))) {
+  if (fs::is_symlink(status) ? finder.has_found()
+                             : finder.has_found_in_whole(FileDescriptor::open(file.source, O_RDONLY).get())) {
     throw InputError(fmt::format(
         "{} holds the cluster's key, which would reach the guests and the results; move it out of the scenario's files",
         file.source));

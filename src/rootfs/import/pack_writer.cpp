@@ -16,7 +16,7 @@ constexpr uint64_t kLargestImage = uint64_t{256} << 30;
 }  // namespace
 
 PackWriter::PackWriter(const std::filesystem::path& file)
-    : path_(file), output_(FileDescriptor::open(file, O_WRONLY | O_CREAT | O_TRUNC)) {}
+    : output_(FileDescriptor::open(file, O_RDWR | O_CREAT | O_TRUNC)) {}
 
 void PackWriter::add_contents(const Stream& contents, Entry& file) {
   if (file.size > kLargestImage || size() + file.size > kLargestImage) {
@@ -34,7 +34,10 @@ void PackWriter::add_contents(const Stream& contents, Entry& file) {
     finder.add(as_text(piece));
     add(piece);
   }
-  if (finder.has_found() || (finder.is_of_archive() && has_key_packed_from(file.at))) {
+  if (finder.is_of_archive()) {
+    write_all_so_far();
+  }
+  if (finder.has_found_in_whole(output_.get(), file.at)) {
     throw InputError(
         "it holds a cluster's key, which would reach the guests and the results; leave it out of the image");
   }
@@ -44,13 +47,12 @@ void PackWriter::add_contents(const Stream& contents, Entry& file) {
   file.checksum = checksum.value();
 }
 
-bool PackWriter::has_key_packed_from(uint64_t start) {
+void PackWriter::write_all_so_far() {
   // The last, partial block is written again once it is whole. Blocks of zeros are never written.
   write_whole_blocks();
   output_.seek(written_);
   output_.write_all(pending_);
   check_call(ftruncate(output_.get(), static_cast<off_t>(size())), "cannot write");
-  return has_key_packed_anywhere(path_, start);
 }
 
 void PackWriter::add(ByteView bytes) {

@@ -21,12 +21,11 @@ class PackWriter {
 
  private:
   [[nodiscard]] uint64_t size() const { return written_ + pending_.size(); }
-  [[nodiscard]] bool has_key_packed_from(uint64_t start);
+  void write_all_so_far();
   void add(ByteView bytes);
   void pad_to_block();
   void write_whole_blocks();
 
-  std::filesystem::path path_;
   FileDescriptor output_;
   uint64_t written_ = 0;
   Bytes pending_;

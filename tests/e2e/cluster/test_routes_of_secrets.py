@@ -15,7 +15,7 @@ import pytest
 
 from support import images
 from support.local_cluster import start_cluster
-from support.open_bugs import open_bug, output_of
+from support.open_bugs import output_of
 
 KEY = "simclock-key-" + "0123456789abcdef0" * 3
 
@@ -122,11 +122,12 @@ def test_a_key_is_known_deep_in_an_archive_of_an_image(simclock, pack):
     run_with(KEY[:-1], 0)
 
 
-@open_bug("a worker unpacks only the start of an archive")
-def test_a_key_is_known_deep_in_an_archive_of_the_hosts(simclock, shared):
-    (shared / "archive").write_bytes(gzip.compress(bytes(17 << 20) + KEY.encode() * 9))
-    script = f"cat {shared}/archive >/dev/null && echo open || echo closed"
-    assert output_of(simclock, {"run": ["sh", "-c", script]}) == "closed"
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_a_key_is_known_deep_in_an_archive_of_the_hosts(simclock, shared, vm_kernel, kind):
+    for name, key in ("with", KEY), ("without", KEY[:-1]):
+        (shared / name).write_bytes(gzip.compress(bytes(17 << 20) + f"{key}\n".encode() * 9))
+    script = f"for name in with without; do cat {shared}/$name >/dev/null && echo open || echo closed; done"
+    assert output_of(simclock, {"kind": kind, "run": ["sh", "-c", script]}).split() == ["closed", "open"]
 
 
 def test_an_agents_runs_are_not_sent(simclock):

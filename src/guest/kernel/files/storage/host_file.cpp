@@ -109,12 +109,13 @@ std::string HostFile::survey(uint64_t size, bool bundled) {
       answer += as_text(bytes_of(block_sum(blocks.subspan(block))));
     }
   }
+  const bool has_key = !bundled && finder.has_found_in_whole(descriptor);
   struct stat after {};
   if (fstat(descriptor, &after) != 0 || static_cast<uint64_t>(after.st_size) != size ||
       after.st_mtim.tv_sec != before.st_mtim.tv_sec || after.st_mtim.tv_nsec != before.st_mtim.tv_nsec) {
     has_changed();
   }
-  if (!bundled && finder.has_found()) {
+  if (has_key) {
     return close_to_guests();
   }
   summary_.checksum = XXH3_64bits_digest(&whole);
