@@ -133,7 +133,8 @@ void add_trace(CLI::App& app) {
   };
   static const std::map<std::string, decltype(&records::write_pcap)> kWriters = {
       {"csv", records::write_packets_csv},   {"pcap", records::write_pcap},       {"hops", records::write_hops_csv},
-      {"grants", records::write_grants_csv}, {"links", records::write_links_csv}, {"usage", records::write_usage_csv}};
+      {"grants", records::write_grants_csv}, {"links", records::write_links_csv}, {"usage", records::write_usage_csv},
+      {"disks", records::write_disks_csv}};
   const auto options = std::make_shared<Options>();
   CLI::App* command = app.add_subcommand("trace", "Write a run's trace to standard output");
   add_selection(*command, *options);
@@ -141,8 +142,9 @@ void add_trace(CLI::App& app) {
       ->type_name("NAME")
       ->allow_extra_args(false);
   command
-      ->add_option("--format", options->format,
-                   "Packets as csv or pcap; their hops; grants; link and queue figures; or guests' usage")
+      ->add_option(
+          "--format", options->format,
+          "Packets as csv or pcap; their hops; grants; link and queue figures; or the usage of guests or their disks")
       ->check(CLI::IsMember(kWriters))
       ->capture_default_str();
   command->add_option("--port", options->ports, "Only packets from or to this port. It may be repeated")
@@ -161,7 +163,8 @@ void add_trace(CLI::App& app) {
     records::Filter filter = options->filter(run);
     filter.ports = options->ports;
     filter.fates = fates_named(options->fates);
-    if ((options->format == "links" || options->format == "grants" || options->format == "usage") &&
+    if ((options->format == "links" || options->format == "grants" || options->format == "usage" ||
+         options->format == "disks") &&
         !(filter.ports.empty() && filter.fates.empty())) {
       throw InputError("--port and --fate choose packets, so they do not go with --format " + options->format);
     }

@@ -46,5 +46,11 @@ struct OutcomeNote {
 inline constexpr std::string_view kStillPausedNote = "still paused";
 // It follows the outcome of an `exec` whose command has had to wait until now, for the end of a pause.
 inline constexpr std::string_view kPutOffNote = "put off";
+// One of these follows the outcome of a `set` for each disk that it makes worse, with the name that the disk has in
+// `disks`, or none. The second is for a disk that has only become smaller.
+inline constexpr std::string_view kDiskFaultNote = "disk fault: ";
+inline constexpr std::string_view kLessRoomNote = "less room: ";
+// Something has met one of those. Its number follows, counted from 0 among the guest's.
+inline constexpr std::string_view kDiskFaultMetNote = "disk fault met: ";
 
 }  // namespace simclock::events

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.h"
+
 namespace simclock::events {
 namespace {
 
@@ -17,14 +19,24 @@ void apply(const scenario::SettingsChange& change, bool has_own_upload, GuestSet
       target = value;
     }
   };
-  copy("disk.fsync", from.disk.fsync, to.disk.fsync);
-  copy("disk.spread", from.disk.spread, to.disk.spread);
-  copy("disk.bandwidth", from.disk.bandwidth, to.disk.bandwidth);
-  copy("disk.latency", from.disk.latency, to.disk.latency);
-  copy("disk.iops", from.disk.iops, to.disk.iops);
-  copy("disk.size", from.disk.size, to.disk.size);
-  copy("disk.writeback", from.disk.writeback, to.disk.writeback);
-  copy("disk.errors", from.disk.errors, to.disk.errors);
+  const auto copy_disk = [&](const std::string& prefix, const scenario::Disk& value, scenario::Disk& target) {
+    copy(prefix + "fsync", value.fsync, target.fsync);
+    copy(prefix + "spread", value.spread, target.spread);
+    copy(prefix + "bandwidth", value.bandwidth, target.bandwidth);
+    copy(prefix + "latency", value.latency, target.latency);
+    copy(prefix + "iops", value.iops, target.iops);
+    copy(prefix + "seek", value.seek, target.seek);
+    copy(prefix + "stalls", value.stalls, target.stalls);
+    copy(prefix + "size", value.size, target.size);
+    copy(prefix + "writeback", value.writeback, target.writeback);
+    copy(prefix + "errors", value.errors, target.errors);
+  };
+  copy_disk("disk.", from.disk, to.disk);
+  for (const scenario::NamedDisk& changed : from.disks) {
+    const auto target = std::ranges::find(to.disks, changed.name, &scenario::NamedDisk::name);
+    ensure(target != to.disks.end(), "an event changes only disks that its guest has");
+    copy_disk("disks." + changed.name + ".", changed.settings, target->settings);
+  }
   for (const auto link : {&GuestSettings::downlink, &GuestSettings::uplink}) {
     copy("access.latency", (from.*link).latency, (to.*link).latency);
     copy("access.jitter", (from.*link).jitter, (to.*link).jitter);
@@ -220,7 +232,12 @@ GuestSettings Timeline::settings(const scenario::Scenario& scenario, GuestId gue
     // Cues may fall in any order, and a clock never goes back.
     settings.clock.offset = std::max(settings.clock.offset, offset);
   }
-  settings.disk.is_spread_a_fault = settings.disk.spread != scenario.guests[guest].disk.spread;
+  for (size_t number = 0; number < scenario.guests[guest].disk_count(); ++number) {
+    const scenario::Disk& first = scenario.guests[guest].disk_numbered(number);
+    scenario::Disk& disk = number == 0 ? settings.disk : settings.disks[number - 1].settings;
+    disk.is_spread_a_fault = disk.spread != first.spread;
+    disk.are_stalls_a_fault = disk.stalls != first.stalls;
+  }
   return settings;
 }
 

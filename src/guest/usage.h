@@ -1,8 +1,11 @@
 #pragma once
 
 #include <array>
+#include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <string_view>
+
+#include "scenario/limits.h"
 
 namespace simclock::guest {
 
@@ -36,15 +39,28 @@ struct Usage {
   static constexpr bool is_level(size_t figure) { return figure >= kMemory && figure <= kDirty; }
 
   // What was added since `earlier`, with the levels as they are now.
-  [[nodiscard]] Figures since(const Figures& earlier) const {
-    Figures span = figures;
+  [[nodiscard]] Figures since(const Figures& earlier) const { return between(earlier, figures); }
+  static Figures between(const Figures& earlier, const Figures& later) {
+    Figures span = later;
     for (size_t figure = 0; figure < kFigureCount; ++figure) {
       span[figure] -= is_level(figure) ? 0 : earlier[figure];
     }
     return span;
   }
 
+  // Those that tell of a disk.
+  static constexpr std::array kOfDisk = {kDiskBusy, kDiskQueue, kBytesRead, kBytesWritten, kFlushes};
+
+  // Adds a disk's figures to the guest's. Call it for each disk in turn.
+  void add_disk(const Figures& of_disk) {
+    for (const Figure figure : kOfDisk) {
+      figures[figure] += of_disk[figure];
+    }
+    disks.push_back(of_disk);
+  }
+
   Figures figures{};
+  boost::container::static_vector<Figures, 1 + scenario::kMaxDisks> disks;  // By number. It outlives any guest's arena.
   bool goes_on = false;  // They may grow with no grant, as in a long wait for the disk.
 };
 

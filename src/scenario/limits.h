@@ -10,6 +10,7 @@ namespace simclock::scenario {
 
 inline constexpr int64_t kMaxGuests = 100'000;
 inline constexpr int64_t kMaxProcesses = 1'000'000;
+inline constexpr size_t kMaxDisks = 63;         // Of one guest, apart from its own.
 inline constexpr size_t kMaxMounts = 200;       // Of one guest.
 inline constexpr size_t kMaxSecondPlaces = 64;  // Those of them with `same_as`.
 inline constexpr int64_t kMaxRouters = 1'000'000;

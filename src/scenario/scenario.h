@@ -203,10 +203,11 @@ struct GuestMount {
   uint32_t permissions = 0;  // Of a text or a new folder.
   std::string image;         // Relative to the bundle.
   bool is_copy = false;      // Another guest will fill it.
+  uint8_t disk = 0;          // If not 0, it is the whole of that disk.
 
   [[nodiscard]] bool in_memory() const { return kind == Kind::kInMemory; }
   SIMCLOCK_FIELDS(path, kind, source, volume, read_only, size, permissions, SinceFormat(7, image),
-                  SinceFormat(8, is_copy))
+                  SinceFormat(8, is_copy), SinceFormat(10, disk))
 };
 
 // Whom a guest's programs start as. It is not root by default, because servers such as PostgreSQL refuse to run as
@@ -278,6 +279,17 @@ struct Cpu {
   SIMCLOCK_FIELDS(model, SinceFormat(3, cores), SinceFormat(3, speed_thousandths), SinceFormat(3, profile))
 };
 
+// Spells in which a disk does nothing, as an SSD has while it collects garbage. Each time is drawn from its range.
+struct DiskStalls {
+  Duration least_period{};  // From the start of one to the start of the next.
+  Duration most_period{};
+  Duration shortest{};
+  Duration longest{};  // 0 if it has none.
+
+  bool operator==(const DiskStalls&) const = default;
+  SIMCLOCK_FIELDS(least_period, most_period, shortest, longest)
+};
+
 struct Disk {
   enum class Crash : uint8_t { kExt4, kTorn };
   enum class FailedSync : uint8_t { kDirty, kClean };
@@ -301,8 +313,23 @@ struct Disk {
   // Clean pages gain Linux's behaviour, in which a sync that is tried again succeeds and saves nothing. They are off
   // because the guest must then always keep what it overwrites. Turn them on with `errors`. See the same entry.
   FailedSync failed_sync = FailedSync::kDirty;
+  Duration seek{};  // Before each request that does not begin where the last one ended.
+  DiskStalls stalls;
+  bool are_stalls_a_fault = false;  // As `is_spread_a_fault`.
+  // In bytes. With 0, a guest's own disk has what `memory` leaves, and any other disk shares that one's cache.
+  uint64_t cache = 0;
   SIMCLOCK_FIELDS(fsync, bandwidth, writeback, SinceFormat(3, spread), SinceFormat(3, latency), SinceFormat(3, iops),
-                  SinceFormat(3, size), SinceFormat(3, errors), SinceFormat(5, crash), SinceFormat(5, failed_sync))
+                  SinceFormat(3, size), SinceFormat(3, errors), SinceFormat(5, crash), SinceFormat(5, failed_sync),
+                  SinceFormat(10, seek), SinceFormat(10, stalls), SinceFormat(10, cache))
+};
+
+// One of a guest's `disks`. They are numbered from 1, since 0 is the guest's own `disk`.
+struct NamedDisk {
+  std::string name;
+  std::string device;   // Its name in /dev and in /sys/block.
+  bool is_raw = false;  // Otherwise it holds the folder of one of the guest's mounts.
+  Disk settings;
+  SIMCLOCK_FIELDS(name, device, is_raw, settings)
 };
 
 struct ClockError {
@@ -327,7 +354,12 @@ struct GuestSettings {
   ClockError clock;
   uint32_t speed_thousandths = 0;
   NameService dns;
-  SIMCLOCK_FIELDS(disk, downlink, uplink, clock, speed_thousandths, SinceFormat(5, dns))
+  std::vector<NamedDisk> disks;  // In a SettingsChange, only those that it names.
+
+  [[nodiscard]] const Disk& disk_numbered(size_t number) const {
+    return number == 0 ? disk : disks[number - 1].settings;
+  }
+  SIMCLOCK_FIELDS(disk, downlink, uplink, clock, speed_thousandths, SinceFormat(5, dns), SinceFormat(10, disks))
 };
 
 struct SettingsChange {
@@ -402,12 +434,17 @@ struct Guest {
   bool reports_assertions = false;  // A check judges them, so it has kAssertionDevice.
   std::optional<Container> container;
   bool is_optional = false;  // Some guest waits for it, but goes on if it fails.
+  std::vector<NamedDisk> disks;
 
+  [[nodiscard]] size_t disk_count() const { return 1 + disks.size(); }
+  [[nodiscard]] const Disk& disk_numbered(size_t number) const {
+    return number == 0 ? disk : disks[number - 1].settings;
+  }
   [[nodiscard]] const LinkSpec& uplink() const { return unequal_uplink ? *unequal_uplink : access; }
   [[nodiscard]] const std::string& host_name() const { return hostname.empty() ? name : hostname; }
   [[nodiscard]] ScopedNames scoped_names() const { return container ? container->names : ScopedNames{}; }
   [[nodiscard]] GuestSettings first_settings() const {
-    return {disk, access, uplink(), clock, cpu.speed_thousandths, dns};
+    return {disk, access, uplink(), clock, cpu.speed_thousandths, dns, disks};
   }
   void set_upload_bandwidth(Bandwidth upload) {
     unequal_uplink = access;
@@ -420,7 +457,7 @@ struct Guest {
                   SinceFormat(5, gives_signs), SinceFormat(5, hostname), SinceFormat(5, aliases),
                   SinceFormat(5, own_names), SinceFormat(5, later_addresses), SinceFormat(5, dns),
                   SinceFormat(6, is_drawn_from), SinceFormat(6, reports_assertions), SinceFormat(7, container),
-                  SinceFormat(7, is_optional))
+                  SinceFormat(7, is_optional), SinceFormat(10, disks))
 };
 
 // One file that is sent to the hosts. A folder is listed too, before what it holds.

@@ -59,10 +59,14 @@ DocumentNode without_pins(DocumentNode root) {
 // Whether `fault_seed` may decide something that is drawn only as the run goes on.
 bool draws_faults(const DocumentNode& node, bool is_in_an_event = false) {
   const auto has = [&](const char* key) { return node.find(key) != nullptr; };
-  return (node.key == "disk" && (has("crash") || has("errors"))) ||
+  const auto fails_by_chance = [](const DocumentNode& disk) {
+    return disk.find("crash") != nullptr || disk.find("errors") != nullptr;
+  };
+  return (node.key == "disk" && fails_by_chance(node)) ||
+         (node.key == "disks" && std::ranges::any_of(node.children, fails_by_chance)) ||
          (node.key == "dns" && (has("errors") || has("loss"))) ||
          (is_in_an_event && (has("loss") || has("reorder") || has("duplicate") || has("jitter") ||
-                             has("reorder_delay") || has("spread"))) ||
+                             has("reorder_delay") || has("spread") || has("stalls"))) ||
          std::ranges::any_of(node.children, [&](const DocumentNode& child) {
            return draws_faults(child, is_in_an_event || node.key == "events");
          });

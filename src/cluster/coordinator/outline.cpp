@@ -70,8 +70,16 @@ bool strikes_by_chance(const scenario::LinkSpec& link, const scenario::LinkSpec&
 }
 
 bool fails_by_chance(const scenario::GuestSettings& settings) {
-  return settings.disk.errors > 0 || settings.dns.errors > 0 || settings.dns.loss > 0;
+  return settings.disk.errors > 0 || settings.dns.errors > 0 || settings.dns.loss > 0 ||
+         std::ranges::any_of(settings.disks, [](const scenario::NamedDisk& disk) { return disk.settings.errors > 0; });
 }
+
+bool has_torn_disk(const scenario::Guest& guest) {
+  const auto tears = [](const scenario::Disk& disk) { return disk.crash == scenario::Disk::Crash::kTorn; };
+  return tears(guest.disk) || std::ranges::any_of(guest.disks, tears, &scenario::NamedDisk::settings);
+}
+
+bool draws_times_of_disk(const std::string& key) { return key.ends_with(".spread") || key.ends_with(".stalls"); }
 
 // By leaving out, so that a new field counts unless it is named here.
 uint64_t hash_setting(Scenario rest) {
@@ -160,13 +168,14 @@ class Outliner {
   [[nodiscard]] uint64_t meaning_of(const scenario::Guest& guest, const GuestEvent& event) const {
     switch (event.kind) {
       case Kind::kKill:
-        return guest.disk.crash == scenario::Disk::Crash::kTorn ? scenario_.fault_seed : 0;
+        return has_torn_disk(guest) ? scenario_.fault_seed : 0;
       case Kind::kSet:
       case Kind::kUnset: {
         const scenario::SettingsChange& change = scenario_.changes[event.value];
-        return hash_of(change.keys, change.values,
-                       fault_seed_if(fails_by_chance(change.values) || change.sets("disk.spread") ||
-                                     change.sets("access.reorder_delay") || strikes_by_chance(change.values.downlink)));
+        return hash_of(
+            change.keys, change.values,
+            fault_seed_if(fails_by_chance(change.values) || std::ranges::any_of(change.keys, draws_times_of_disk) ||
+                          change.sets("access.reorder_delay") || strikes_by_chance(change.values.downlink)));
       }
       case Kind::kCorrupt:
         return hash_of(scenario_.corruptions[event.value]);

@@ -153,8 +153,9 @@ class GuestPool final : private guest::Sink {
   bool records_grants_;
 
   std::vector<Member> members_;
-  std::vector<GuestStatus> statuses_;          // But for `sends`.
-  std::vector<guest::Usage::Figures> usages_;  // As last recorded.
+  std::vector<GuestStatus> statuses_;                                          // But for `sends`.
+  std::vector<guest::Usage::Figures> usages_;                                  // As last recorded.
+  std::map<std::pair<uint32_t, uint8_t>, guest::Usage::Figures> disk_usages_;  // Likewise, by guest and disk.
   std::vector<CreepWatch> creep_watches_;
   std::vector<uint32_t> local_by_slot_;
   std::vector<events::ForeseenOutages> outages_;

@@ -9,13 +9,28 @@
 
 namespace simclock::devices {
 
+void DiskQueue::begin_with(Instant now, const scenario::Disk& settings) {
+  settings_ = settings;
+  draw_stalls(now);
+}
+
+void DiskQueue::draw_stalls(Instant now) {
+  const uint64_t seed = settings_.are_stalls_a_fault ? guest::world().scenario().fault_seed : 0;
+  stalls_ = {settings_.stalls, now, Random(seed, as_text(bytes_of(key_of_stalls_ + to_ns(now))))};
+}
+
 Retiming DiskQueue::change(Instant now, const scenario::Disk& settings) {
   const scenario::Disk before = std::exchange(settings_, settings);
-  if (before.bandwidth == settings.bandwidth && before.iops == settings.iops) {
+  if (before.bandwidth == settings.bandwidth && before.iops == settings.iops && before.stalls == settings.stalls) {
     return {};
   }
+  stalls_.pass(now);
+  const StallTimes stalls_before = stalls_;
+  if (before.stalls != settings.stalls) {
+    draw_stalls(now);
+  }
   const std::list<Transfer> as_given = transfers_;
-  reschedule_transfers(now, before);
+  reschedule_transfers(now, before, stalls_before);
   const auto add_to = [&](Retiming& retiming, auto instant_of) {
     for (auto moved = transfers_.begin(); const Transfer& given : as_given) {
       if (std::invoke(instant_of, given) > now) {
@@ -34,21 +49,23 @@ Retiming DiskQueue::change(Instant now, const scenario::Disk& settings) {
   return retiming;
 }
 
-void DiskQueue::reschedule_transfers(Instant now, const scenario::Disk& before) {
-  const auto scaled = [&](Instant end, uint64_t old_rate, uint64_t new_rate) {
-    return now + Duration{static_cast<int64_t>((__int128{(end - now).count()} * old_rate + new_rate - 1) / new_rate)};
+void DiskQueue::reschedule_transfers(Instant now, const scenario::Disk& before, const StallTimes& stalls_before) {
+  const auto scaled = [](Duration rest, uint64_t old_rate, uint64_t new_rate) {
+    return Duration{static_cast<int64_t>((__int128{rest.count()} * old_rate + new_rate - 1) / new_rate)};
   };
   const auto unstarted = std::ranges::find_if(transfers_, [&](const Transfer& each) { return each.starts > now; });
   if (const Instant next = unstarted == transfers_.end() ? next_start_ : unstarted->starts; next > now) {
-    next_start_ = scaled(next, before.iops, settings_.iops);
+    next_start_ = now + scaled(next - now, before.iops, settings_.iops);
   }
   drained_at_ = std::min(drained_at_, now);
   for (Transfer& transfer : transfers_) {
-    if (transfer.moves > now) {
+    if (transfer.has_turn > now) {
       schedule(transfer, now);
     } else if (transfer.drained > now) {
-      drained_at_ = transfer.drained =
-          scaled(transfer.drained, before.bandwidth.bits_per_second, settings_.bandwidth.bits_per_second);
+      const Duration rest = scaled(stalls_before.work_between(std::max(now, transfer.moves), transfer.drained),
+                                   before.bandwidth.bits_per_second, settings_.bandwidth.bits_per_second);
+      transfer.moves = stalls_.end_of(now, stalls_before.work_between(now, transfer.moves));
+      drained_at_ = transfer.drained = stalls_.end_of(transfer.moves, rest);
     }
   }
 }
@@ -59,7 +76,7 @@ void DiskQueue::reschedule_flushes(Instant now, const Retiming& of_bytes, Retimi
     if (given.starts <= now) {
       flushes_.push_back(given);
     } else if (!share_last_flush(std::max(ready, now))) {
-      add_flush(std::max(ready, now), given.ends - given.starts);
+      add_flush(std::max(ready, now), given.length);
     }
     if (given.ends > now) {
       of_answers.add(given.ends, flushes_.back().ends);
@@ -71,6 +88,7 @@ bool DiskQueue::fails() { return dice_.strikes(settings_.errors, guest::world().
 
 void DiskQueue::lose_power() {
   next_start_ = drained_at_ = Instant::min();
+  head_.reset();
   transfers_.clear();
   flushes_.clear();
 }
@@ -80,20 +98,32 @@ void DiskQueue::schedule(Transfer& transfer, Instant now) {
     transfer.starts = std::max(now, next_start_);
     next_start_ = transfer.starts + Duration{1s} / settings_.iops;
   }
-  transfer.moves = std::max(transfer.starts, drained_at_);
-  drained_at_ = transfer.drained = transfer.moves + settings_.bandwidth.time_for(transfer.bytes);
+  transfer.has_turn = std::max(transfer.starts, drained_at_);
+  transfer.moves = stalls_.end_of(transfer.has_turn, transfer.seek);
+  drained_at_ = transfer.drained = stalls_.end_of(transfer.moves, settings_.bandwidth.time_for(transfer.bytes));
 }
 
-Instant DiskQueue::transfer(Instant now, uint64_t bytes) {
+Instant DiskQueue::transfer(Instant now, uint64_t bytes, std::optional<Place> place) {
+  stalls_.pass(now);
   while (!transfers_.empty() && transfers_.front().answered() <= now) {
     transfers_.pop_front();
   }
-  transfers_.push_back({.bytes = bytes, .starts = kNever, .latency = settings_.latency});
+  const bool is_in_sequence = place && head_ && place->sector == head_->sector;
+  const bool merges = std::exchange(may_merge_, true) && is_in_sequence && place->is_written == head_->is_written;
+  if ((head_ = place)) {
+    head_->sector += bytes / kSectorBytes;
+  }
+  transfers_.push_back({.bytes = bytes,
+                        .starts = merges ? now : kNever,
+                        .latency = settings_.latency,
+                        .seek = is_in_sequence ? 0ns : settings_.seek});
   schedule(transfers_.back(), now);
   return transfers_.back().answered();
 }
 
 Instant DiskQueue::flush(Instant now) {
+  stalls_.pass(now);
+  may_merge_ = false;
   while (!flushes_.empty() && flushes_.front().ends < now) {
     flushes_.pop_front();
   }
@@ -113,7 +143,7 @@ bool DiskQueue::share_last_flush(Instant ready) {
 
 void DiskQueue::add_flush(Instant ready, Duration length) {
   const Instant starts = flushes_.empty() ? ready : std::max(ready, flushes_.back().ends);
-  flushes_.push_back({ready, starts, starts + length});
+  flushes_.push_back({ready, starts, stalls_.end_of(starts, length), length});
 }
 
 Duration DiskQueue::draw_flush_time() {

@@ -1,7 +1,6 @@
 #include "guest/devices/disk_statistics.h"
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
 namespace simclock::devices {
@@ -65,13 +64,14 @@ void DiskStatistics::lose_power(Instant now) {
 
 void DiskStatistics::add_to(guest::Usage& usage, Instant now) const {
   using enum guest::Usage::Figure;
-  std::ranges::transform(usage.figures, of_earlier_boots_, usage.figures.begin(), std::plus());
+  guest::Usage::Figures figures = of_earlier_boots_;
   for (const auto& [kind, figure] : {std::pair{kRead, kBytesRead}, {kWrite, kBytesWritten}, {kFlush, kFlushes}}) {
     const Totals done = answered(kind, now);
-    usage.figures[figure] += static_cast<int64_t>(kind == kFlush ? done.requests : done.bytes);
-    usage.figures[kDiskQueue] += (done.time + in_flight(kind, now).time).count();
+    figures[figure] += static_cast<int64_t>(kind == kFlush ? done.requests : done.bytes);
+    figures[kDiskQueue] += (done.time + in_flight(kind, now).time).count();
   }
-  usage.figures[kDiskBusy] += busy(now).count();
+  figures[kDiskBusy] += busy(now).count();
+  usage.add_disk(figures);
   usage.goes_on |= busy_until_ > now;
 }
 

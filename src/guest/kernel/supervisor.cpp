@@ -87,7 +87,7 @@ void Supervisor::apply(const scenario::GuestEvent& event) {
       return set_paused(event.kind == EventKind::kPause && powered_);
     case EventKind::kSet:
     case EventKind::kUnset:
-      return follow_settings();
+      return follow_settings(event);
     case EventKind::kCorrupt:
       return kernel_.files().corrupt(guest::world().scenario().corruptions[event.value]);
     case EventKind::kMove:
@@ -97,11 +97,10 @@ void Supervisor::apply(const scenario::GuestEvent& event) {
   }
 }
 
-void Supervisor::follow_settings() {
+void Supervisor::follow_settings(const scenario::GuestEvent& event) {
   const scenario::GuestSettings settings = timeline_.settings(guest::world().scenario(), kernel_.id());
   kernel_.set_clock_error(settings.clock);
-  kernel_.files().volume().disk().change(settings.disk);
-  kernel_.files().volume().write_back().schedule();
+  kernel_.files().volume().follow_settings(event, settings);
   kernel_.network().ip().change_uplink(settings.uplink);
   cpu_.follow(settings.speed_thousandths);
   names().settings = settings.dns;

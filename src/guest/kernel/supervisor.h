@@ -65,7 +65,7 @@ class Supervisor final : private InitProcess, private Services::Init {
   void plan();
   void look_for_survivors();
   void apply(const scenario::GuestEvent& event);
-  void follow_settings();
+  void follow_settings(const scenario::GuestEvent& event);
   NameServer::State& names();
   void power_on();
   void power_off();

@@ -41,13 +41,15 @@ void read_usage(Kernel& kernel, const Cpu& cpu, Instant at, Usage& usage) {
   figures[Usage::kDiskWait] = scheduler.time_waited_for_disk(at).count();
   figures[Usage::kRetransmits] = static_cast<int64_t>(kernel.network().tcp_retransmits());
 
-  const Disk& disk = kernel.files().volume().disk();
-  disk.statistics.add_to(usage, at);
+  Volume& volume = kernel.files().volume();
+  for (const auto& drive : volume.drives()) {
+    drive->disk().statistics.add_to(usage, at);
+  }
   const MemoryShares memory = share_out_memory(kernel);
   figures[Usage::kMemory] =
       counts_pages(kernel) ? static_cast<int64_t>(memory.used + memory.in_memory_files) : Usage::kUnknown;
   figures[Usage::kCache] = static_cast<int64_t>(memory.cached);
-  figures[Usage::kDirty] = static_cast<int64_t>(disk.cache.dirty().count() * Pages::kBytesEach);
+  figures[Usage::kDirty] = static_cast<int64_t>(volume.file_memory().totals().dirty * Pages::kBytesEach);
 }
 
 }  // namespace simclock::kernel

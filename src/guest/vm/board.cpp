@@ -30,7 +30,7 @@ Instant Board::wanted() const {
 }
 
 void Board::give_disk(const scenario::Disk& settings) {
-  disk_queue_.begin_with(settings);
+  disk_queue_.begin_with(now(), settings);
   writeback_ = settings.writeback;
 }
 

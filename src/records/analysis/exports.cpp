@@ -213,12 +213,20 @@ void write_grants_csv(const SavedRun& run, const Filter& filter, ByteSink& out) 
       [&](int64_t /*interval*/, auto rows) { write_rows(rows, out, format); });
 }
 
-void write_usage_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
-  using guest::Usage;
+namespace {
+
+void require_usage(const SavedRun& run) {
   if (run.segment_version() < kVersionWithUsage) {
     throw InputError(
         fmt::format("the run in {} did not record usage: a release before 0.8.0 made it", run.folder.string()));
   }
+}
+
+}  // namespace
+
+void write_usage_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
+  using guest::Usage;
+  require_usage(run);
   using Row = std::pair<GuestId, Usage::Figures>;
   struct Collector final : RecordVisitor {
     void usage(GuestId guest, int64_t /*interval*/, const Usage::Figures& figures) override {
@@ -243,6 +251,46 @@ void write_usage_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
     });
   };
   out.write(as_view(fmt::format("time_ns,guest,{}\n", fmt::join(Usage::kNames, ","))));
+  for_each_row_batch<Collector>(
+      run, filter, {.usage = true}, [](const Row& a, const Row& b) { return a.first < b.first; }, write_interval);
+}
+
+void write_disks_csv(const SavedRun& run, const Filter& filter, ByteSink& out) {
+  using guest::Usage;
+  require_usage(run);
+  // With no disk, a row is the whole guest's. That is its disk's too, if it has only one.
+  using Row = std::pair<std::pair<GuestId, std::optional<size_t>>, Usage::Figures>;
+  struct Collector final : RecordVisitor {
+    void usage(GuestId guest, int64_t /*interval*/, const Usage::Figures& figures) override {
+      rows.push_back({{guest, std::nullopt}, figures});
+    }
+    void disk_usage(GuestId guest, size_t disk, const Usage::Figures& figures) override {
+      rows.push_back({{guest, disk}, figures});
+    }
+    std::vector<Row> rows;
+  };
+  const std::vector<std::string> names = guest_fields(run);
+  const auto write_interval = [&](int64_t interval, std::span<const Row> rows) {
+    write_rows(rows, out, [&](const Row& row, Text& text) {
+      const auto& [guest, disk] = row.first;
+      const std::vector<scenario::NamedDisk>& disks = run.scenario.guests[guest].disks;
+      const auto is_zero = [&](Usage::Figure figure) { return row.second[figure] == 0; };
+      if (!filter.has(guest) || (!disk && !disks.empty()) || std::ranges::all_of(Usage::kOfDisk, is_zero)) {
+        return;
+      }
+      fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{}"), to_ns(start_of(interval)), names[guest],
+                     csv_field(disk > 0U ? disks.at(*disk - 1).name : "/"));
+      for (const Usage::Figure figure : Usage::kOfDisk) {
+        fmt::format_to(fmt::appender(text), FMT_COMPILE(",{}"), row.second[figure]);
+      }
+      text.push_back('\n');
+    });
+  };
+  std::string head = "time_ns,guest,disk";
+  for (const Usage::Figure figure : Usage::kOfDisk) {
+    head.append(",").append(Usage::kNames[figure]);
+  }
+  out.write(as_view(head + "\n"));
   for_each_row_batch<Collector>(
       run, filter, {.usage = true}, [](const Row& a, const Row& b) { return a.first < b.first; }, write_interval);
 }

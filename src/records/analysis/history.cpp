@@ -93,6 +93,19 @@ class HistoryReader final : public RecordVisitor {
         exec->event.at = at;
         exec->event.cued = {};
       }
+    } else if (text.starts_with(events::kDiskFaultNote) || text.starts_with(events::kLessRoomNote)) {
+      const auto set =
+          std::ranges::find(history_.outcomes.rbegin(), history_.outcomes.rend(), guest, &PastOutcome::guest);
+      history_.disk_faults[guest].push_back(
+          {set != history_.outcomes.rend() ? set->event.occurrence : scenario::kNoOccurrence,
+           valid_utf8(text.substr(text.find(": ") + 2)), text.starts_with(events::kLessRoomNote)});
+    } else if (text.starts_with(events::kDiskFaultMetNote)) {
+      size_t number = 0;
+      std::from_chars(text.data() + events::kDiskFaultMetNote.size(), text.data() + text.size(), number);
+      if (number >= history_.disk_faults[guest].size()) {
+        throw DamagedRecords(scenario_.guests[guest].name + " has met a disk's fault that it has not had");
+      }
+      history_.disk_faults[guest][number].was_met = true;
     } else if (text == events::kStillPausedNote) {
       history_.outcomes.push_back({guest, {.at = at, .kind = GuestEvent::Kind::kPause}});
     } else if (text.starts_with(events::kHitNote)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -38,6 +39,14 @@ struct PastOutcome {
   events::Outcome outcome = events::Outcome::kApplied;
 };
 
+// A `set` event has made a disk worse.
+struct PastDiskFault {
+  uint32_t occurrence = scenario::kNoOccurrence;
+  std::string disk;  // Its name in `disks`, or empty.
+  bool is_of_room = false;
+  bool was_met = false;
+};
+
 // What the scenario alone does not tell of a run's events.
 struct History {
   events::Decisions decisions;
@@ -45,6 +54,7 @@ struct History {
   std::vector<PastOutcome> outcomes;  // By guest.
   std::vector<PastEvent> restarts;
   std::vector<PastFlip> flips;  // In time order.
+  std::map<GuestId, std::vector<PastDiskFault>> disk_faults;
 };
 // `run` must have its network.
 History history_of(const SavedRun& run);

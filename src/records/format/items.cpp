@@ -69,8 +69,12 @@ PortSample ItemCoder::read_port_sample(uint32_t version, ColumnReaders& columns)
   return sample;
 }
 
+// The bits above a guest's number say which of its disks a sample is of. Before version 10 they are all 0.
+constexpr int kBitsOfUser = 24;
+
 void ItemCoder::write(const UsageSample& sample, ColumnWriters& columns) {
-  columns[kUsers].signed_number(static_cast<int32_t>(sample.local - std::exchange(last_user_, sample.local)));
+  const uint32_t user = sample.local | (sample.disk ? *sample.disk + 1U : 0U) << kBitsOfUser;
+  columns[kUsers].signed_number(static_cast<int32_t>(user - std::exchange(last_user_, user)));
   for (size_t column = kUsage; const int64_t figure : sample.figures) {
     columns[column++].signed_number(figure);
   }
@@ -78,8 +82,12 @@ void ItemCoder::write(const UsageSample& sample, ColumnWriters& columns) {
 
 UsageSample ItemCoder::read_usage(size_t guests, ColumnReaders& columns) {
   last_user_ += static_cast<uint32_t>(columns[kUsers].signed_number());
-  require(last_user_ < guests, "a number is out of range");
-  UsageSample sample{last_user_};
+  const uint32_t disk = last_user_ >> kBitsOfUser;
+  UsageSample sample{.local = last_user_ - (disk << kBitsOfUser)};
+  require(sample.local < guests, "a number is out of range");
+  if (disk > 0) {
+    sample.disk = disk - 1;
+  }
   for (size_t column = kUsage; int64_t & figure : sample.figures) {
     figure = columns[column++].signed_number();
   }

@@ -3,6 +3,7 @@
 // The records other than packets. Each is coded against the one before it in the same segment, and against no more.
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "guest/guest.h"
@@ -42,6 +43,8 @@ struct PortSample {
 struct UsageSample {
   uint32_t local = 0;
   guest::Usage::Figures figures{};
+  // A guest with several disks also has a sample for each, with only that disk's figures.
+  std::optional<uint8_t> disk;
 };
 
 // One call of a guest::FileSink.

@@ -28,7 +28,9 @@ inline constexpr uint32_t kVersionWithPacketSums = 7;
 inline constexpr uint32_t kVersionWithHeldPackets = 8;
 // A drop has an instant, so that one after the end is not shown. An older one counts as of the sending.
 inline constexpr uint32_t kVersionWithTimedDrops = 9;
-inline constexpr uint32_t kSegmentVersion = kVersionWithTimedDrops;
+// A guest with several disks has a sample of usage for each.
+inline constexpr uint32_t kVersionWithDisks = 10;
+inline constexpr uint32_t kSegmentVersion = kVersionWithDisks;
 
 struct SegmentHeader {
   static constexpr std::array<char, 8> kMagic = {'S', 'I', 'M', 'C', 'L', 'O', 'C', 'K'};

@@ -139,6 +139,9 @@ Json to_json(const scenario::Guest& guest) {
   if (has_restart(guest)) {
     json["restarts"] = true;
   }
+  for (const scenario::NamedDisk& disk : guest.disks) {
+    json["disks"].push_back(disk.name);
+  }
   if (!guest.group.empty()) {
     json["group"] = guest.group;
   }
@@ -180,6 +183,9 @@ scenario::Guest guest_from(const Json& json, const Scenario& run) {
   }
   for (const Json& address : json.value("later_addresses", Json::array())) {
     guest.later_addresses.push_back({inet_network(address.get<std::string>().c_str())});
+  }
+  for (const Json& name : json.value("disks", Json::array())) {
+    guest.disks.push_back({.name = name});
   }
   if (json.value("restarts", false)) {
     guest.processes.push_back({.restart = {scenario::Restart::Policy::kAlways}});

@@ -146,7 +146,8 @@ void TapeReader::read_section(int64_t interval, bool shown, RecordVisitor& visit
   }
   for (uint64_t i = 0; wanted_.usage && i < section.usages; ++i) {
     if (const UsageSample sample = items.read_usage(guests.size(), columns); shows(sample.local)) {
-      visitor.usage(guests[sample.local], interval, sample.figures);
+      sample.disk ? visitor.disk_usage(guests[sample.local], *sample.disk, sample.figures)
+                  : visitor.usage(guests[sample.local], interval, sample.figures);
     }
   }
   for (const Block& block : section.blocks) {

@@ -33,6 +33,8 @@ class RecordVisitor {
   virtual void grant(GuestId /*guest*/, const Grant& /*grant*/) {}
   virtual void port(int64_t /*interval*/, const PortSample& /*sample*/) {}
   virtual void usage(GuestId /*guest*/, int64_t /*interval*/, const guest::Usage::Figures& /*figures*/) {}
+  // Only for guests with several disks.
+  virtual void disk_usage(GuestId /*guest*/, size_t /*disk*/, const guest::Usage::Figures& /*figures*/) {}
   virtual void block(GuestId /*guest*/, int64_t /*interval*/, const Block& /*block*/) {}
 };
 

@@ -44,7 +44,7 @@ const std::map<std::string_view, Amount (*)(const std::string&)> kAmountsByKey{
     {"offset", time_in},   {"reorder_delay", time_in}, {"loss", chance_in},      {"errors", chance_in},
     {"spread", chance_in}, {"reorder", chance_in},     {"duplicate", chance_in}, {"bandwidth", rate_in},
     {"upload", rate_in},   {"size", size_in},          {"iops", count_in},       {"speed", speed_in},
-    {"drift", drift_in},   {"queue", queue_in},        {"ecn", queue_in}};
+    {"drift", drift_in},   {"queue", queue_in},        {"ecn", queue_in},        {"seek", time_in}};
 
 struct Range {
   DocumentNode* node;

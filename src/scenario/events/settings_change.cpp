@@ -22,19 +22,71 @@ Duration furthest_clock_offset(const Scenario& scenario, const Guest& guest, Cue
   return last_step == guest.events.rend() ? guest.clock.offset : scenario.changes[last_step->value].values.clock.offset;
 }
 
+void add_key(std::string key, std::string_view value, SettingsChange& change) {
+  change.text += fmt::format("{}{}={}", change.text.empty() ? "" : ", ", key, value);
+  change.keys.push_back(std::move(key));
+}
+
+void read_change_of_disk(const Field& field, Disk& disk) {
+  read_disk(field, disk);
+  for (const char* key : {"crash", "failed_sync", "cache"}) {
+    if (const auto fixed = field.find(key)) {
+      fixed->fail("this cannot change during a run; write it in the guest's own 'disk' or 'disks'");
+    }
+  }
+}
+
+void add_keys(const Field& part, const std::string& prefix, SettingsChange& change) {
+  for (const Field& setting : part.entries()) {
+    if (!part.find(setting.key())) {
+      continue;
+    }
+    if (prefix == "disks.") {
+      add_keys(setting, prefix + setting.key() + ".", change);
+    } else if (setting.is_map()) {
+      add_key(prefix + setting.key(),
+              fmt::format("{} every {}", setting.require("for").text(), setting.require("every").text()), change);
+    } else {
+      add_key(prefix + setting.key(), setting.text(), change);
+    }
+    if (setting.key() == "like" && prefix != "disks.") {
+      for (const char* key : kKeysOfLike) {
+        change.keys.push_back(prefix + key);
+      }
+    }
+  }
+}
+
+void admit_change_of_disks(const SettingsChange& change, const Guest& guest) {
+  for (const NamedDisk& changed : change.values.disks) {
+    const auto disk = std::ranges::find(guest.disks, changed.name, &NamedDisk::name);
+    if (disk == guest.disks.end()) {
+      std::vector<std::string_view> known;
+      std::ranges::transform(guest.disks, std::back_inserter(known), &NamedDisk::name);
+      throw InputError(fmt::format("{}: {}", guest.name, unknown_name("disk", changed.name, known)));
+    }
+    if ((disk->is_raw || guest.kind == GuestKind::kVm) && change.sets("disks." + disk->name + ".size")) {
+      throw InputError(fmt::format("the size of {}'s disk '{}' cannot change, since it is {}", guest.name, disk->name,
+                                   disk->is_raw ? "a raw device" : "a VM's"));
+    }
+    if (guest.kind == GuestKind::kVm && change.sets("disks." + disk->name + ".writeback")) {
+      throw InputError(fmt::format("{}: {}", guest.name, kWritebackOfVmIsForAllDisks));
+    }
+  }
+}
+
 }  // namespace
 
 SettingsChange read_settings_change(const Field& set, bool is_temporary) {
-  set.allow_keys({"disk", "access", "clock", "cpu", "dns"});
+  set.allow_keys({"disk", "disks", "access", "clock", "cpu", "dns"});
   SettingsChange change;
   GuestSettings& values = change.values;
   if (const auto disk = set.find("disk")) {
-    read_disk(*disk, values.disk);
-    for (const char* key : {"crash", "failed_sync"}) {
-      if (const auto fixed = disk->find(key)) {
-        fixed->fail("this cannot change during a run; write it in the guest's own 'disk'");
-      }
-    }
+    read_change_of_disk(*disk, values.disk);
+  }
+  for (const Field& disk : set.entries_of("disks")) {
+    values.disks.push_back({.name = disk.key()});
+    read_change_of_disk(disk, values.disks.back().settings);
   }
   if (const auto access = set.find("access")) {
     values.downlink = values.uplink = read_access_patch(*access, {"down"}).applied_to({});
@@ -56,12 +108,7 @@ SettingsChange read_settings_change(const Field& set, bool is_temporary) {
     read_name_service(*dns, values.dns);
   }
   for (const Field& part : set.entries()) {
-    for (const Field& setting : part.entries()) {
-      if (part.find(setting.key())) {
-        change.keys.push_back(part.key() + "." + setting.key());
-        change.text += fmt::format("{}{}={}", change.text.empty() ? "" : ", ", change.keys.back(), setting.text());
-      }
-    }
+    add_keys(part, part.key() + ".", change);
   }
   if (change.keys.empty()) {
     set.fail("it changes nothing; write settings such as {disk: {errors: 100%}}");
@@ -82,6 +129,7 @@ void admit_change(const GuestEvent& event, const Scenario& scenario, Guest& gues
       throw InputError(fmt::format("{} is of kind: vm, so its {} cannot change", guest.name, key));
     }
   }
+  admit_change_of_disks(change, guest);
   const GuestSettings& values = change.values;
   if (guest.kind == GuestKind::kVm && change.sets("disk.writeback") && values.disk.writeback < kWritebackOfVm) {
     throw InputError(fmt::format("{}: {}", guest.name, kWritebackOfVmIsFixed));

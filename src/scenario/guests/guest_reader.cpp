@@ -26,7 +26,7 @@ constexpr auto kGuestKeys = std::to_array<std::string_view>(
     {"count",  "at",     "access",  "run",      "expect",  "done",   "start",   "stop",       "stop_signal", "env",
      "files",  "tcp",    "disk",    "cpu",      "clock",   "host",   "user",    "isolate",    "kind",        "core_at",
      "memory", "sysctl", "members", "image",    "mounts",  "groups", "workdir", "entrypoint", "args",        "ready",
-     "after",  "delay",  "restart", "hostname", "aliases", "names",  "dns",     "address",    "container"});
+     "after",  "delay",  "restart", "hostname", "aliases", "names",  "dns",     "address",    "container",   "disks"});
 
 int64_t count_of(const Field& group) { return group.integer_or("count", 1, 0, kMaxGuests); }
 
@@ -169,6 +169,12 @@ void read_vm_settings(const Field& field, int64_t epoch_seconds, Guest& guest) {
       disk && disk->find("failed_sync") && guest.disk.failed_sync != Disk::FailedSync::kClean) {
     disk->require("failed_sync").fail("a virtual machine's Linux always leaves the pages of a failed sync clean");
   }
+  if (const auto disks = field.find("disks")) {
+    disks->fail("a guest of kind: vm has only its one `disk`");
+  }
+  if (guest.disk.cache != 0) {
+    field.require("disk").require("cache").fail(kCacheOfVmIsItsMemory);
+  }
   if (guest.disk.writeback < kWritebackOfVm) {
     field.require("disk").require("writeback").fail(kWritebackOfVmIsFixed);
   }
@@ -276,6 +282,7 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
       read_access(field, link_defaults, guest);
       read_names(field, guest);
       read_container(field, guest);
+      guest.disks = read_named_disks(field);
       read_tree(field, bundle, guest);
       guest.files = read_files(field, bundle);
       guest.processes = read_processes(field, guest, programs, Random(seed, "start " + guest.name));

@@ -263,6 +263,31 @@ void check_second_place(const GuestMount& mount, const Guest& guest) {
   }
 }
 
+// A disk's folder is an empty mount. One of `mounts` at the same path may name it as a volume, or fill it.
+void mount_disk_of(const Field& at, uint8_t disk, const Bundle& bundle, std::map<fs::path, Field>& by_path,
+                   Guest& guest) {
+  const fs::path path = at.blame([&] { return place_for(parse_guest_path(at.text()), true, guest, bundle); });
+  if (path == "/") {
+    at.fail("/ is on the guest's own disk, whose settings are under `disk`");
+  }
+  const auto [place, is_new] = by_path.try_emplace(path, at);
+  auto mount = guest.mounts.begin() + std::distance(by_path.begin(), place);
+  if (is_new) {
+    mount = guest.mounts.insert(mount, {.path = path});
+  }
+  if (mount->disk != 0) {
+    at.fail(fmt::format("two disks are at {}", mount->path));
+  }
+  if (mount->kind == Kind::kWhatIsThere) {
+    mount->kind = Kind::kEmpty;
+    mount->permissions = 0755;
+  }
+  if (mount->kind != Kind::kEmpty) {
+    at.fail(fmt::format("a disk begins empty, and `mounts` puts something else at {}", mount->path));
+  }
+  mount->disk = disk;
+}
+
 void read_mounts(const Field& field, Bundle& bundle, Guest& guest) {
   // As in Docker the outer come first, and an inner one's path leads through them.
   std::multimap<std::pair<bool, ptrdiff_t>, Field> in_order;
@@ -286,6 +311,12 @@ void read_mounts(const Field& field, Bundle& bundle, Guest& guest) {
       entry.fail(fmt::format("the volume '{}' is mounted twice", mount.volume));
     }
     guest.mounts.insert(guest.mounts.begin() + std::distance(by_path.begin(), place), mount);
+  }
+  for (uint8_t disk = 1; const Field& entry : field.given_entries_of("disks")) {
+    if (const auto at = entry.find("at")) {
+      mount_disk_of(*at, disk, bundle, by_path, guest);
+    }
+    ++disk;
   }
   for (const GuestMount& mount : guest.mounts) {
     by_path.at(mount.path).blame([&] {

@@ -15,7 +15,6 @@ MISSING = {
     "setting the clock": "libc.clock_settime(0, bytes(16))",
     "setdomainname": "libc.setdomainname(b'lab', 3)",
     "futex_waitv": "libc.syscall(449)",
-    "io_pgetevents": "libc.syscall(333)",
     "SCHED_DEADLINE": "libc.syscall(314, 0, (ctypes.c_int * 12)(48, 6), 0)",
     "RESOLVE_": "libc.syscall(437, -100, b'.', (ctypes.c_long * 3)(0, 0, 8), 24)",
     "packet sockets": "libc.socket(17, 3, 0)",

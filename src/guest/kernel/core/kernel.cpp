@@ -58,7 +58,7 @@ void Kernel::set_clock_error(const scenario::ClockError& error) {
     return;
   }
   const auto moved = [&](Instant deadline, TimeBase base) {
-    if (base == TimeBase::kTrue || base == TimeBase::kDisk || deadline <= now_ || deadline >= kNever) {
+    if (base == TimeBase::kTrue || base >= TimeBase::kDisk || deadline <= now_ || deadline >= kNever) {
       return deadline;
     }
     return std::max(now_, clocks_.when_elapsed(before.elapsed(deadline) - (base == TimeBase::kRealtime ? step : 0ns)));

@@ -98,7 +98,7 @@ void Thread::trace_footprint(Footprint& footprint) const {
 
 void CallState::set_alarm(Timer& alarm) const {
   const bool awaits_source = source_due != kNever;
-  alarm.follow(awaits_source ? TimeBase::kDisk : deadline_base);
+  alarm.follow(awaits_source ? holding_disk : deadline_base);
   if (const Instant due = awaits_source ? source_due : deadline; alarm.deadline() != due) {
     alarm.set(due);
   }
@@ -106,8 +106,8 @@ void CallState::set_alarm(Timer& alarm) const {
 
 void CallState::retime(const DeadlineMover& moved) {
   deadline = moved(deadline, deadline_base);
-  source_due = moved(source_due, TimeBase::kDisk);
-  held_until = moved(held_until, TimeBase::kDisk);
+  source_due = moved(source_due, holding_disk);
+  held_until = moved(held_until, holding_disk);
 }
 
 void Thread::sleep() {

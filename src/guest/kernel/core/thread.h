@@ -60,6 +60,7 @@ struct CallState {
   bool awaits_child = false;  // After vfork.
   Instant deadline = kNever;  // Set it on the first attempt: the thread is woken then.
   TimeBase deadline_base{};
+  TimeBase holding_disk = TimeBase::kDisk;   // That of `held_until`, `source_due` and a wait for a page.
   int64_t progress = 0;                      // If a signal ends the call and this is positive, it is the result.
   uint32_t stage = 0;                        // The handler's own.
   std::shared_ptr<File> file;                // The one that it waits on.

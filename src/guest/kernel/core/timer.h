@@ -13,8 +13,11 @@ class TimerQueue;
 
 // What a deadline stands for. A change of drift moves those that are readings of the guest's clocks, and a step of
 // CLOCK_REALTIME brings that clock's nearer. The links keep true time. So does the disk, but a change of its speed
-// moves its answers.
+// moves its answers. Each further disk has a base of its own, after kDisk.
 enum class TimeBase : uint8_t { kMonotonic, kRealtime, kTrue, kDisk };
+constexpr TimeBase time_of_disk(size_t number) {
+  return static_cast<TimeBase>(static_cast<size_t>(TimeBase::kDisk) + number);
+}
 using DeadlineMover = std::function<Instant(Instant deadline, TimeBase base)>;
 
 // Fires at its own instant of true virtual time. Timers due together fire in the order in which they were set.

@@ -37,7 +37,7 @@ class AsyncIoContext {
  private:
   struct InFlight final : Timer {
     InFlight(AsyncIoContext& owner, Request own)
-        : Timer(owner.kernel_.timers(), TimeBase::kDisk), context(owner), request(std::move(own)) {}
+        : Timer(owner.kernel_.timers(), own.wait.time_base()), context(owner), request(std::move(own)) {}
     void on_expiry() override;
 
     AsyncIoContext& context;

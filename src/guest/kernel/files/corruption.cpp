@@ -1,6 +1,6 @@
 #include "guest/kernel/files/corruption.h"
 
-#include "guest/kernel/files/disk/disk.h"
+#include "guest/kernel/files/tree/drive.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/stored_directory.h"
 
@@ -19,13 +19,19 @@ std::vector<std::string> FilesToCorrupt::names_in(const std::string& path) {
 
 std::vector<FilesToCorrupt::Run> FilesToCorrupt::data_in(const std::string& path) {
   const auto file = std::dynamic_pointer_cast<RegularFile>(find_stored_node(paths_, path));
-  if (!file || file->mount() != Mount::kDisk) {
+  if (!file || !file->is_on_disk()) {
     return {};
   }
   if (const HostPath* original = file->contents().original(); original != nullptr && !original->check_readable()) {
     return {};
   }
   std::vector<Run> runs;
+  if (file->drive().is_raw()) {
+    for (const FileRange& part : file->nonzero_pages(0, file->size())) {
+      runs.push_back({part.lower(), part.upper() - part.lower()});
+    }
+    return runs;
+  }
   const FilePages& pages = *file->pages();
   pages.disk().with_data.for_each_in(pages.touched_by(0, file->size()), [&](Pages run) {
     const uint64_t offset = pages.offset_of(run.first);

@@ -52,6 +52,11 @@ void export_node(const Node& node, const std::string& path, guest::FileSink& sin
   in_worker([&] { sink.end(size); });
 }
 
+// The results take in other disks that are mounted below a folder, but nothing that is mounted in memory.
+bool lies_with(const Node& node, const Node& folder) {
+  return node.mount() == folder.mount() || (node.is_on_disk() && folder.is_on_disk());
+}
+
 // Then all that it was given lies somewhere else now.
 bool lies_in_moved_folder(const Node& node) {
   for (const Node* above = &node; above != nullptr; above = above->parent().get()) {
@@ -82,7 +87,7 @@ void load_other_names_of_changes(StoredDirectory& top) {
       const auto node =
           S_ISDIR(entry.type) || inodes.contains(entry.inode) ? folders.front()->entry(entry.name) : Errno{ENOENT};
       if (auto* below = node ? dynamic_cast<StoredDirectory*>(node->get()) : nullptr;
-          below != nullptr && below->mount() == top.mount()) {
+          below != nullptr && lies_with(*below, top)) {
         folders.push_back(below);
       }
     }
@@ -95,7 +100,7 @@ std::set<const Node*> find_changes(StoredDirectory& top) {
   std::set<const Node*> changes;
   for (const StoredDirectory* folder : top.folders_from_below()) {
     for (const auto& [name, node] : folder->loaded_entries()) {
-      if (node && node->mount() == folder->mount() && (is_changed(*node) || changes.contains(node.get()))) {
+      if (node && lies_with(*node, *folder) && (is_changed(*node) || changes.contains(node.get()))) {
         changes.insert({node.get(), folder});
       }
     }
@@ -156,7 +161,7 @@ class TreeExport {
       }
       const DirectoryEntry& entry = level.entries[level.next++];
       const auto node = level.folder->entry(entry.name);
-      if (!node || volumes_.contains(node->get()) || (*node)->mount() != level.folder->mount() ||
+      if (!node || volumes_.contains(node->get()) || !lies_with(**node, *level.folder) ||
           !(S_ISDIR(entry.type) || S_ISREG(entry.type) || S_ISLNK(entry.type))) {
         continue;
       }

@@ -228,7 +228,7 @@ Instant inputs_read_by(const Thread& thread) {
 
 bool waits_for_inputs(Thread& thread, const SyscallSignature& kinds, SyscallArguments& arguments) {
   CallState& call = thread.call;
-  if (call.retried || (!call.unreadable_inputs && thread.kernel().files().volume().disk().mapped.count() == 0))
+  if (call.retried || (!call.unreadable_inputs && thread.kernel().files().volume().file_memory().mapped.count() == 0))
       [[likely]] {
     return false;
   }

@@ -51,7 +51,7 @@ uint64_t file_bytes_locked_by(const std::vector<Process*>& holders) {
 }
 
 uint64_t locked_file_bytes(Kernel& kernel) {
-  uint64_t& most = kernel.files().volume().disk().most_locked_bytes;
+  uint64_t& most = kernel.files().volume().file_memory().most_locked_bytes;
   return most = most > 0 ? file_bytes_locked_by(holders_of_memory(kernel)) : 0;
 }
 
@@ -76,7 +76,7 @@ uint64_t bytes_held_by(const std::vector<Process*>& holders) {
 // It seldom looks at a process, since it is asked at every count of pages.
 bool may_exceed_limit(Kernel& kernel) {
   return has_memory_limit(kernel) && kernel.machine().touched_bytes() + kernel.buffers().bytes() +
-                                             kernel.files().volume().disk().most_locked_bytes >
+                                             kernel.files().volume().file_memory().most_locked_bytes >
                                          limit_of(kernel);
 }
 
@@ -127,7 +127,7 @@ MemoryShares share_out_memory(Kernel& kernel) {
   MemoryShares shares{.total = left};
   shares.used = take(used_memory(kernel));
   shares.in_memory_files = take(volume.pages_in_memory_rooms() * Pages::kBytesEach);
-  shares.cached = take(volume.disk().cache.count() * Pages::kBytesEach);
+  shares.cached = take(volume.file_memory().totals().cached * Pages::kBytesEach);
   shares.free = left;
   return shares;
 }

@@ -60,7 +60,7 @@ void sleep_until(Thread& thread, Instant answered) {
   if (answered > thread.kernel().now()) {
     thread.step = Step::kPagedIn;
     thread.call.deadline = answered;
-    thread.call.deadline_base = TimeBase::kDisk;
+    thread.call.deadline_base = thread.call.holding_disk;
     thread.sleep();
   }
 }
@@ -92,7 +92,7 @@ Duration map_in(Thread& thread, Range range, machine::PageAccess access) {
     if (MappedReads* reads = RegularFile::reads_of(*region.file);
         reads != nullptr && region.lock != machine::MemoryLock::kNone) {
       has_locked = true;
-      reads->pages().disk().most_locked_bytes +=
+      reads->pages().disk().memory.most_locked_bytes +=
           reads->locked_by_faults.add(reads->pages().touched_by(part.start, part.size())) * machine::kPageSize;
       reads->pages().disk().cache.lock(reads->pages().touched_by(part.start, part.size()));
     }
@@ -140,7 +140,7 @@ bool wait_for_page(Thread& thread, uint64_t address, bool is_store) {
     memory.lift_guard(address, access);
   } else {
     count_io(thread, kMajorFaults);
-    ++thread.kernel().files().volume().disk().major_faults;
+    ++thread.kernel().files().volume().file_memory().major_faults;
   }
   sleep_until(thread, answered);
   return true;

@@ -56,7 +56,7 @@ uint64_t populate_part(Thread& thread, const Region& region, Range part, Populat
     memory.populate(part);
   }
   if (region.file && region.lock == machine::MemoryLock::kWhole) {
-    RegularFile::behind(*region.file)->volume().disk().most_locked_bytes +=
+    RegularFile::behind(*region.file)->volume().file_memory().most_locked_bytes +=
         std::min(region.range.size(), RegularFile::behind(*region.file)->size() + machine::kPageSize);
   }
   return part.end;

@@ -166,11 +166,6 @@ SyscallResult sys_select(Thread& thread, int limit, UserBytes readers, UserBytes
   return select_files(thread, limit, readers, writers, exceptions);
 }
 
-struct SignalMaskArgument {
-  UserPtr<uint64_t> mask;
-  size_t size = 0;
-};
-
 SyscallResult sys_pselect6(Thread& thread, int limit, UserBytes readers, UserBytes writers, UserBytes exceptions,
                            UserPtr<timespec> timeout, UserPtr<SignalMaskArgument> signals) {
   const SignalMaskArgument argument = signals ? TRY(signals.read()) : SignalMaskArgument{};

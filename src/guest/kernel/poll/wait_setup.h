@@ -40,4 +40,10 @@ inline Status use_signal_mask(Thread& thread, UserPtr<uint64_t> mask, size_t mas
   return {};
 }
 
+// For a call that has too many arguments to take the two apart.
+struct SignalMaskArgument {
+  UserPtr<uint64_t> mask;
+  size_t size = 0;
+};
+
 }  // namespace simclock::kernel

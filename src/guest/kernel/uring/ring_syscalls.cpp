@@ -118,7 +118,7 @@ SyscallResult sys_io_uring_enter(Thread& thread, int fd, uint32_t to_submit, uin
   }
   CallState& call = thread.call;
   RingWork& work = RingWork::of(thread.process());
-  if (!call.retried && thread.kernel().files().volume().disk().mapped.count() > 0) [[unlikely]] {
+  if (!call.retried && thread.kernel().files().volume().file_memory().mapped.count() > 0) [[unlikely]] {
     ring.ask_for_inputs(thread, to_submit);
     call.source_due = inputs_read_by(thread);
   }

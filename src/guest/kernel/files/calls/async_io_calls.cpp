@@ -7,6 +7,7 @@
 #include "guest/kernel/files/calls/calls.h"
 #include "guest/kernel/files/calls/source_wait.h"
 #include "guest/kernel/ipc/event_fd.h"
+#include "guest/kernel/poll/wait_setup.h"
 #include "guest/machine/address_space.h"
 
 namespace simclock::kernel {
@@ -172,6 +173,13 @@ SyscallResult sys_io_getevents(Thread& thread, aio_context_t id, int64_t least, 
   return thread.block(OnSignal::kInterrupt);
 }
 
+SyscallResult sys_io_pgetevents(Thread& thread, aio_context_t id, int64_t least, int64_t most, UserPtr<io_event> events,
+                                UserPtr<timespec> timeout, UserPtr<SignalMaskArgument> signals) {
+  const SignalMaskArgument argument = signals ? TRY(signals.read()) : SignalMaskArgument{};
+  TRY(use_signal_mask(thread, argument.mask, argument.size));
+  return sys_io_getevents(thread, id, least, most, events, timeout);
+}
+
 }  // namespace
 
 void add_async_io_calls(SyscallTable& table) {
@@ -179,6 +187,7 @@ void add_async_io_calls(SyscallTable& table) {
   table.add<sys_io_destroy>(SYS_io_destroy);
   table.add<sys_io_submit>(SYS_io_submit);
   table.add<sys_io_getevents>(SYS_io_getevents);
+  table.add<sys_io_pgetevents>(SYS_io_pgetevents);
   table.add<sys_fail<EINVAL>>(SYS_io_cancel);  // As on Linux, a request to a file cannot be taken back.
 }
 

@@ -64,11 +64,11 @@ inline Result<std::shared_ptr<Node>> node_of_any_descriptor(Thread& thread, int 
 // Null for a file that cannot be synced.
 inline Node* node_to_sync(File& file) {
   Node* node = file.node();
-  return node != nullptr && (node->type() == S_IFREG || node->is_folder()) ? node : nullptr;
+  return node != nullptr && (node->is_regular_or_raw() || node->is_folder()) ? node : nullptr;
 }
 
 inline bool takes_direct_io(const Node& node) {
-  return node.type() == S_IFREG && node.mount() != Mount::kProc && node.mount() != Mount::kSys;
+  return node.is_regular_or_raw() && node.mount() != Mount::kProc && node.mount() != Mount::kSys;
 }
 
 // Whether splice and sendfile can use it, which they cannot a folder, or an eventfd and its like.

@@ -135,7 +135,7 @@ SyscallResult sys_sendfile(Thread& thread, int out_fd, int in_fd, UserPtr<int64_
 }
 
 Result<RegularFile*> regular_file_of(File& file) {
-  if (auto* regular = dynamic_cast<RegularFile*>(file.node())) {
+  if (auto* regular = dynamic_cast<RegularFile*>(file.node()); regular != nullptr && regular->type() == S_IFREG) {
     return regular;
   }
   return Errno{file.node() != nullptr && file.node()->is_folder() ? EISDIR : EINVAL};

@@ -15,7 +15,7 @@ namespace {
 // No more than half the cache, since more would push its own start out.
 std::vector<Pages> mapped_pages_of(Thread& thread, const std::vector<machine::Range>& parts) {
   const machine::AddressSpace& memory = *thread.process().memory;
-  uint64_t left = thread.kernel().files().volume().disk().cache.capacity() / 2;
+  uint64_t taken = 0;
   std::vector<Pages> runs;
   for (const machine::Range part : parts) {
     const machine::Range whole{machine::page_floor(part.start), machine::page_ceil(part.end)};
@@ -25,9 +25,10 @@ std::vector<Pages> mapped_pages_of(Thread& thread, const std::vector<machine::Ra
         continue;
       }
       for (const machine::Range run : memory.parts_from_file(region, region.range.within(whole))) {
-        const uint64_t length = std::min(run.size(), left * Pages::kBytesEach);
+        const uint64_t most = reads->pages().disk().cache.capacity() / 2;
+        const uint64_t length = std::min(run.size(), (most - std::min(most, taken)) * Pages::kBytesEach);
         runs.push_back(reads->pages().touched_by(region.over(run).offset, length));
-        left -= runs.back().count();
+        taken += runs.back().count();
       }
     }
   }
@@ -38,17 +39,27 @@ std::vector<Pages> mapped_pages_of(Thread& thread, const std::vector<machine::Ra
 
 GuestDiskWait GuestDiskWait::for_sync(Node& node, File* through, Synced what, uint64_t offset, uint64_t length) {
   GuestDiskWait wait;
-  if (node.mount() == Mount::kDisk) {
-    wait.sync = node.volume().begin_sync(node, what == Synced::kData, offset, length, wait.work);
+  if (node.is_on_disk()) {
+    wait.sync = node.drive().begin_sync(node, what == Synced::kData, offset, length, wait.work);
     wait.work.asks.listener = NodeFile::listener_of(through);
   }
   return wait;
 }
 
-GuestDiskWait GuestDiskWait::for_sync_of_all(Volume& volume, File* through) {
+GuestDiskWait GuestDiskWait::for_sync_of_disk(Drive& drive, File* through) {
   GuestDiskWait wait;
-  wait.sync = volume.begin_sync_of_all(wait.work);
+  wait.sync = drive.begin_sync_of_all(wait.work);
   wait.work.asks = {.whole_disk = through != nullptr, .listener = NodeFile::listener_of(through)};
+  return wait;
+}
+
+GuestDiskWait GuestDiskWait::for_sync_of_all(Volume& volume, size_t first_disk) {
+  Drive& drive = volume.drive(first_disk);
+  // Linux writes a raw device's dirty pages, and does not flush it.
+  GuestDiskWait wait = drive.is_raw()
+                           ? GuestDiskWait{{.to_write = Pages::of_disk(first_disk), .disk = drive.disk().number()}}
+                           : for_sync_of_disk(drive, nullptr);
+  wait.goes_on_to_next_disk = first_disk + 1 < volume.drives().size();
   return wait;
 }
 
@@ -58,19 +69,27 @@ GuestDiskWait GuestDiskWait::after_write(OpenRegularFile& file, int flags) {
   GuestDiskWait wait{file.take_work_of_writes(syncs)};
   if (const Pages written = wait.work.to_write; wait.work.flush) {
     RegularFile& node = file.file();
-    wait.sync = node.volume().begin_sync(node, !syncs_all, node.pages()->offset_of(written.first),
-                                         written.count() * Pages::kBytesEach, wait.work);
+    wait.sync = node.drive().begin_sync(node, !syncs_all, node.pages()->offset_of(written.first),
+                                        written.count() * Pages::kBytesEach, wait.work);
     wait.work.asks.listener = NodeFile::listener_of(&file);
   }
   return wait;
 }
 
 Instant GuestDiskWait::advance(Kernel& kernel) {
-  const Instant next = kernel.files().volume().disk().advance(work);
-  if (next <= kernel.now() && sync && !work.failed) {
-    std::exchange(sync, nullptr)->finish();
+  Volume& volume = kernel.files().volume();
+  while (true) {
+    const Instant next = volume.drive(work.to_read.empty() ? work.disk : work.to_read.disk()).disk().advance(work);
+    if (next <= kernel.now() && sync && !work.failed) {
+      std::exchange(sync, nullptr)->finish();
+    }
+    if (next > kernel.now() || !goes_on_to_next_disk) {
+      return next;
+    }
+    GuestDiskWait of_next = for_sync_of_all(volume, work.disk + 1);
+    of_next.call_deadline = call_deadline;
+    *this = std::move(of_next);
   }
-  return next;
 }
 
 bool waits_for_disk(Thread& thread, GuestDiskWait wait, DiskStage stage) {
@@ -81,7 +100,7 @@ bool waits_for_disk(Thread& thread, GuestDiskWait wait, DiskStage stage) {
   CallState& call = thread.call;
   const Instant put_aside = std::exchange(call.deadline, next);
   wait.call_deadline = put_aside == kNever ? kNever : Instant{thread.kernel().clocks().elapsed(put_aside)};
-  call.deadline_base = TimeBase::kDisk;
+  call.deadline_base = wait.time_base();
   call.disk_wait = std::make_shared<GuestDiskWait>(std::move(wait));
   call.stage = stage;
   return true;
@@ -91,6 +110,7 @@ bool go_on_at_disk(Thread& thread) {
   CallState& call = thread.call;
   if (thread.deadline_passed()) {
     call.deadline = call.disk_wait->advance(thread.kernel());
+    call.deadline_base = call.disk_wait->time_base();
   }
   if (!thread.deadline_passed() || (call.disk_wait->work.failed && !call.disk_wait->may_end_short)) {
     return true;

@@ -20,23 +20,28 @@ struct GuestDiskWait {
   Instant call_deadline = kNever;     // In the guest's own time, whose drift may change meanwhile.
   std::function<void(CallState&)> on_failure;
   bool may_end_short = false;  // It reads through the cache, so after a failure its call takes what is there.
+  bool goes_on_to_next_disk = false;
 
   // The work of fsync or fdatasync, or of a sync of some whole pages. `through` is the open file that asks, if any.
   enum class Synced : uint8_t { kAll, kData };
   static GuestDiskWait for_sync(Node& node, File* through, Synced what, uint64_t offset = 0,
                                 uint64_t length = RegularFile::kLargestSize);
-  // Only syncfs has an open file, and hears of failed writes.
-  static GuestDiskWait for_sync_of_all(Volume& volume, File* through);
+  // For syncfs, which hears of failed writes.
+  static GuestDiskWait for_sync_of_disk(Drive& drive, File* through);
+  // For sync. It takes the disks from that one on, one after another.
+  static GuestDiskWait for_sync_of_all(Volume& volume, size_t first_disk = 0);
   // What the writes that have just been made leave to wait for. `flags` are those of pwritev2.
   static GuestDiskWait after_write(OpenRegularFile& file, int flags);
   // As Disk::advance.
   Instant advance(Kernel& kernel);
+  // Of the instant that it has given.
+  [[nodiscard]] TimeBase time_base() const { return time_of_disk(work.disk); }
 };
 
-// Null unless it is a regular file on the disk.
+// Null unless it is a regular file or a raw device on a disk.
 inline OpenRegularFile* on_disk(File& file) {
   const Node* node = file.node();
-  return node != nullptr && node->mount() == Mount::kDisk ? dynamic_cast<OpenRegularFile*>(&file) : nullptr;
+  return node != nullptr && node->is_on_disk() ? dynamic_cast<OpenRegularFile*>(&file) : nullptr;
 }
 
 bool waits_for_disk(Thread& thread, GuestDiskWait wait, DiskStage stage);

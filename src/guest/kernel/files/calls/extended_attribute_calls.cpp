@@ -82,7 +82,7 @@ SyscallResult sys_setxattr(Thread& thread, uint64_t subject, UserString name_poi
   if (const bool exists = has_attribute(*node, name); (flags & (exists ? XATTR_CREATE : XATTR_REPLACE)) != 0) {
     return Errno{exists ? EEXIST : ENODATA};
   }
-  node->volume().journal().note_extended_attribute(*node, name);
+  node->drive().journal().note_extended_attribute(*node, name);
   node->extras().extended_attributes[name] = as_text(value);
   node->set_attributes(node->attributes());
   return 0;
@@ -118,7 +118,7 @@ SyscallResult sys_removexattr(Thread& thread, uint64_t subject, UserString name_
   if (!has_attribute(*node, name)) {
     return Errno{ENODATA};
   }
-  node->volume().journal().note_extended_attribute(*node, name);
+  node->drive().journal().note_extended_attribute(*node, name);
   node->extras().extended_attributes.erase(name);
   node->set_attributes(node->attributes());
   return 0;

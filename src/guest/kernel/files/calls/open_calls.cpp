@@ -211,15 +211,15 @@ SyscallResult open_node(Thread& thread, const std::shared_ptr<Node>& node, int f
     return open_fifo(thread, fifo, flags);
   }
   auto* regular = dynamic_cast<RegularFile*>(node.get());
-  const bool truncates = regular != nullptr && (flags & O_TRUNC) != 0 && !is_new;
+  const bool truncates = regular != nullptr && regular->type() == S_IFREG && (flags & O_TRUNC) != 0 && !is_new;
   if (truncates) {
     TRY(regular->claims.to_write());
     if (waits_for_turn(thread, regular)) {
       return thread.block(OnSignal::kIgnore);
     }
   }
-  std::shared_ptr<File> file = TRY(node->open(process, (flags & (kKeptFlags | O_NOCTTY)) | kLargeFile));
-  file->status_flags &= ~O_NOCTTY;
+  std::shared_ptr<File> file = TRY(node->open(process, (flags & (kKeptFlags | O_NOCTTY | O_EXCL)) | kLargeFile));
+  file->status_flags &= ~(O_NOCTTY | O_EXCL);
   node->announce_use(IN_OPEN);
   if (truncates) {
     TRY(regular->resize(0));

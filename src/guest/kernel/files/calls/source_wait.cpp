@@ -63,8 +63,7 @@ bool waits_for_turn(Thread& thread, const Node* node) {
 }
 
 bool has_cold_source(Thread& thread, File& file, const UserBuffer& buffer) {
-  const Disk& disk = thread.kernel().files().volume().disk();
-  if (disk.mapped.count() == 0 || buffer.out_of_range()) {
+  if (thread.kernel().files().volume().file_memory().mapped.count() == 0 || buffer.out_of_range()) {
     return false;
   }
   const bool ignores_bytes = has_type(file, S_IFCHR) && dynamic_cast<TerminalFile*>(&file) == nullptr;
@@ -75,7 +74,8 @@ bool has_cold_source(Thread& thread, File& file, const UserBuffer& buffer) {
     for (const machine::Region& region : thread.process().memory->regions().overlapping(pages_around(part))) {
       const MappedReads* reads = reads_of(region);
       const Range offsets = region.offsets_of(region.range.within(pages_around(part)));
-      if (reads != nullptr && !disk.is_at_hand(reads->pages().touched_by(offsets.start, offsets.size()))) {
+      if (reads != nullptr &&
+          !reads->pages().disk().is_at_hand(reads->pages().touched_by(offsets.start, offsets.size()))) {
         return true;
       }
     }
@@ -88,10 +88,11 @@ bool has_cold_source(Thread& thread, File& file, const UserBuffer& buffer) {
 Result<size_t> take_cold_source(Thread& thread, File& file, UserBuffer& buffer,
                                 const std::function<Result<size_t>(UserBuffer&)>& take) {
   CallState& call = thread.call;
-  const bool is_stream = file.as_socket() != nullptr ? file.as_socket()->is_stream() : !has_type(file, S_IFREG);
+  const bool is_regular = file.node() != nullptr && file.node()->is_regular_or_raw();
+  const bool is_stream = file.as_socket() != nullptr ? file.as_socket()->is_stream() : !is_regular;
   for (size_t taken = 0;;) {
     UserBuffer piece = buffer;
-    piece.limit(is_stream ? kPieceOfStream : has_type(file, S_IFREG) ? kLargestWhole : SIZE_MAX);
+    piece.limit(is_stream ? kPieceOfStream : is_regular ? kLargestWhole : SIZE_MAX);
     const size_t size = piece.remaining();
     if (!awaits_source(thread)) {
       const auto [readable, due] = fetch(*thread.process().memory, piece, std::min(size, kLargestWhole));

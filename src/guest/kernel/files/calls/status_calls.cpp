@@ -124,15 +124,17 @@ SyscallResult sys_getdents(Thread& thread, int fd, UserBytes bytes, uint32_t siz
 
 struct statfs describe_mount(const Node& node) {
   constexpr int kFlagsAreValid = 0x20;
-  const MountFacts& facts = facts_of(node.mount());
+  const Mount mount = node.drive().is_raw() ? Mount::kDevices : node.mount();
+  const MountFacts& facts = facts_of(mount);
   struct statfs status {};
   status.f_type = facts.magic;
   status.f_bsize = status.f_frsize = kBlockBytes;
-  if (node.mount() == Mount::kDisk) {
-    status.f_blocks = node.volume().disk().size_in_pages();
-    status.f_bfree = status.f_bavail = node.volume().disk().free_pages();
+  if (is_on_disk(mount)) {
+    node.drive().disk().note_want_of_room();
+    status.f_blocks = node.drive().disk().size_in_pages();
+    status.f_bfree = status.f_bavail = node.drive().disk().free_pages();
   } else if (facts.magic == TMPFS_MAGIC) {
-    const MemoryRoom& room = node.volume().memory_room(node.mount());
+    const MemoryRoom& room = node.volume().memory_room(mount);
     status.f_blocks = room.size;
     status.f_bfree = status.f_bavail = room.free();
   }

@@ -7,13 +7,14 @@
 #include "guest/kernel/files/calls/source_wait.h"
 #include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/system/assertion_output.h"
+#include "guest/kernel/files/system/block_device.h"
 #include "guest/kernel/files/tree/volume.h"
 
 namespace simclock::kernel {
 namespace {
 
 SyscallResult resize(Thread& thread, RegularFile& file, int64_t size) {
-  if (size < 0) {
+  if (size < 0 || file.type() != S_IFREG) {
     return Errno{EINVAL};
   }
   if (waits_for_turn(thread, &file)) {
@@ -73,7 +74,7 @@ Status allocate(Thread& thread, RegularFile& file, int mode, int64_t offset, int
   const uint64_t end = static_cast<uint64_t>(offset) + length;
   const bool reserves = (mode & FALLOC_FL_PUNCH_HOLE) == 0;
   // Whatever can refuse it comes before any change. In memory, Linux also counts room past the end as growth.
-  const bool is_in_memory = file.mount() != Mount::kDisk;
+  const bool is_in_memory = !file.is_on_disk();
   if (is_in_memory && action == FALLOC_FL_ZERO_RANGE) {
     return Errno{EOPNOTSUPP};
   }
@@ -120,6 +121,9 @@ SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, in
   }
   File& file = *TRY(thread.file(fd));
   TRY(check_allocation(thread, file, mode, offset, length));
+  if (auto* device = dynamic_cast<OpenBlockDevice*>(&file)) {
+    return device->allocate(thread, mode, offset, length);
+  }
   auto& regular = static_cast<RegularFile&>(*file.node());
   if (waits_for_turn(thread, &regular)) {
     return thread.block(OnSignal::kIgnore);
@@ -129,7 +133,8 @@ SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, in
     return 0;
   }
   // Like a folder's sync, it commits the journal and writes none of the file's pages.
-  GuestDiskWait commit = GuestDiskWait::for_sync(*regular.volume().root(), nullptr, GuestDiskWait::Synced::kAll);
+  GuestDiskWait commit;
+  commit.sync = regular.drive().begin_commit(commit.work);
   return zero_unless(waits_for_disk(thread, std::move(commit), kStored), thread);
 }
 
@@ -146,25 +151,27 @@ SyscallResult sys_fsync(Thread& thread, int fd) {
   return zero_unless(waits_for_disk(thread, GuestDiskWait::for_sync(*node, file, kWhat), kStored), thread);
 }
 
-SyscallResult sync_all(Thread& thread, File* through) {
-  Volume& volume = thread.kernel().files().volume();
-  return zero_unless(thread.call.retried
-                         ? still_waits_for_disk(thread)
-                         : waits_for_disk(thread, GuestDiskWait::for_sync_of_all(volume, through), kStored),
-                     thread);
-}
-
 // It has no way to tell of a failure.
 SyscallResult sys_sync(Thread& thread) {
-  const SyscallResult result = sync_all(thread, nullptr);
+  const bool waits =
+      thread.call.retried
+          ? still_waits_for_disk(thread)
+          : waits_for_disk(thread, GuestDiskWait::for_sync_of_all(thread.kernel().files().volume()), kStored);
+  const SyscallResult result = zero_unless(waits, thread);
   return result.blocked() ? result : 0;
 }
 
 SyscallResult sys_syncfs(Thread& thread, int fd) {
-  if (!thread.call.retried && TRY(node_of_open_file(thread, fd))->mount() != Mount::kDisk) {
+  if (thread.call.retried) {
+    return zero_unless(still_waits_for_disk(thread), thread);
+  }
+  const std::shared_ptr<Node> node = TRY(node_of_open_file(thread, fd));
+  if (!node->is_on_disk() || node->drive().is_raw()) {
     return 0;
   }
-  return sync_all(thread, thread.descriptors().find(fd));
+  return zero_unless(
+      waits_for_disk(thread, GuestDiskWait::for_sync_of_disk(node->drive(), thread.descriptors().find(fd)), kStored),
+      thread);
 }
 
 // A length of 0 means all the rest.
@@ -189,7 +196,7 @@ SyscallResult sys_sync_file_range(Thread& thread, int fd, int64_t offset, int64_
   if (offset < 0 || length < 0) {
     return Errno{EINVAL};
   }
-  if (file.node() == nullptr || (file.node()->type() != S_IFREG && !file.node()->is_folder())) {
+  if (file.node() == nullptr || (!file.node()->is_regular_or_raw() && !file.node()->is_folder())) {
     return Errno{ESPIPE};
   }
   OpenRegularFile* open = on_disk(file);
@@ -204,7 +211,7 @@ SyscallResult sys_sync_file_range(Thread& thread, int fd, int64_t offset, int64_
       continue;
     }
     thread.call.progress = flag;
-    DiskWork work{.awaits_room = true};
+    DiskWork work{.awaits_room = true, .disk = disk.number()};
     if (flag == SYNC_FILE_RANGE_WRITE) {
       write_early(open->file(), offset, length_or_rest(length));
     } else {
@@ -255,7 +262,7 @@ SyscallResult sys_readahead(Thread& thread, int fd, int64_t offset, int64_t leng
   if (!file.open_for_reading()) {
     return Errno{EBADF};
   }
-  if (file.node() == nullptr || file.node()->type() != S_IFREG) {
+  if (file.node() == nullptr || !file.node()->is_regular_or_raw()) {
     return Errno{EINVAL};
   }
   return sys_fadvise64(thread, fd, offset, length, POSIX_FADV_WILLNEED);

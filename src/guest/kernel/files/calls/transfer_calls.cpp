@@ -25,7 +25,7 @@ Status check_ranges(const Transfer& transfer, const UserBuffer& buffer) {
 
 OpenRegularFile* as_regular(File& file) {
   const Node* node = file.node();
-  return node != nullptr && node->type() == S_IFREG ? dynamic_cast<OpenRegularFile*>(&file) : nullptr;
+  return node != nullptr && node->is_regular_or_raw() ? dynamic_cast<OpenRegularFile*>(&file) : nullptr;
 }
 
 void keep_turn(Thread& thread, RegularFile& file) {

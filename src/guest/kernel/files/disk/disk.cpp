@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.h"
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
-#include "guest/kernel/memory/guest_memory.h"
-#include "guest/kernel/memory/locking.h"
 #include "guest/machine/machine.h"
 #include "guest/world.h"
 
@@ -21,20 +20,14 @@ constexpr Duration kWriteBackAge = 30s;
 constexpr uint64_t kQueuedRequests = 128;
 constexpr Pages kAllPages{0, ~uint64_t{0}};
 
-// How often the cache makes way for what the processes hold.
-constexpr Duration kBetweenLooksAtMemory = 10ms;
-
-// An eighth of the memory is always left to the kernel and the programs, and the cache always has a little.
-uint64_t cache_capacity(uint64_t memory, uint64_t held_by_processes) {
-  return std::max(memory - std::max(held_by_processes, memory / 8), memory / 32) / Pages::kBytesEach;
+void fail(DiskWork& work) {
+  work = {.failed = true, .answered = work.answered, .retimings_seen = work.retimings_seen, .disk = work.disk};
 }
 
-void fail(DiskWork& work) { work = {.failed = true, .answered = work.answered, .retimings_seen = work.retimings_seen}; }
-
 // A sweep goes over all files and starts again, so that pages have time to be joined by their neighbours.
-Pages next_in_sweep(const PageSet& pages, uint64_t& cursor) {
-  const Pages ahead = pages.first_in({cursor, kAllPages.end});
-  const Pages run = ahead.empty() ? pages.first_in(kAllPages) : ahead;
+Pages next_in_sweep(const PageSet& pages, Pages disk, uint64_t& cursor) {
+  const Pages ahead = pages.first_in(disk.within({cursor, disk.end}));
+  const Pages run = ahead.empty() ? pages.first_in(disk) : ahead;
   if (run.empty()) {
     return {};
   }
@@ -74,34 +67,51 @@ Instant Disk::InFlight::last_answer_for(Pages pages) const {
   return last;
 }
 
-Disk::Disk(Kernel& kernel)
-    : Timer(kernel.timers(), TimeBase::kDisk),
-      cache(cache_capacity(total_memory(kernel), 0)),
+Disk::Disk(Kernel& kernel, uint8_t number, FileMemory& shared_memory, devices::DiskFaultWatch& faults)
+    : Timer(kernel.timers(), time_of_disk(number)),
+      memory(shared_memory),
+      cache(shared_memory.add_disk(*this)),
       kernel_(kernel),
-      queue_(kernel.spec().disk, Random(guest::world().scenario().seed, "disk " + kernel.spec().name),
-             guest::FaultDice("disk " + kernel.spec().name)) {
-  cache.on_loss = [this](Pages pages) {
-    if (failed.count() > 0 && !failed.first_in(pages).empty()) [[unlikely]] {
-      on_loss_of_failed(pages);
-    }
-    if (!mapped.first_in(pages).empty()) {
-      kernel_.machine().watch_loads_again(machine::Range{pages.first, pages.end});
-    }
-  };
-  cache.find_locks = [this] { show_locks(kernel_, cache); };
-  cache.on_clean = [this](Pages pages) {
-    if (!open_to_stores.first_in(pages).empty()) {
-      open_to_stores.remove(pages);
-      kernel_.machine().watch_stores_again();
-    }
-  };
+      number_(number),
+      faults_(faults),
+      queue_(kernel.spec().disk_numbered(number), Random(guest::world().scenario().seed, "disk " + label()),
+             guest::FaultDice("disk " + label())) {}
+
+std::string Disk::label() const {
+  return kernel_.spec().name + (number_ == 0 ? "" : " " + kernel_.spec().disks[number_ - 1].name);
 }
 
-void Disk::make_way_for_processes() {
-  if (kernel_.now() >= next_look_at_memory_) {
-    next_look_at_memory_ = has_memory_limit(kernel_) ? kernel_.now() + kBetweenLooksAtMemory : kNever;
-    cache.resize(cache_capacity(total_memory(kernel_), has_memory_limit(kernel_) ? used_memory(kernel_) : 0));
+void Disk::on_loss(Pages pages) {
+  if (failed.count() > 0 && !failed.first_in(pages).empty()) [[unlikely]] {
+    on_loss_of_failed(pages);
   }
+  if (!memory.mapped.first_in(pages).empty()) {
+    kernel_.machine().watch_loads_again(machine::Range{pages.first, pages.end});
+  }
+}
+
+void Disk::on_clean(Pages pages) {
+  if (!open_to_stores.first_in(pages).empty()) {
+    open_to_stores.remove(pages);
+    kernel_.machine().watch_stores_again();
+  }
+}
+
+uint64_t Disk::take_page_numbers(uint64_t count) {
+  const Pages own = Pages::of_disk(number_);
+  ensure(count <= own.count() - numbered_pages_, "a disk has page numbers left for a new file");
+  return own.first + std::exchange(numbered_pages_, numbered_pages_ + count);
+}
+
+Instant Disk::end_of_turn() const {
+  return std::max(kernel_.now(), queue_.drained_at()) + kTurn + queue_.time_to_stay();
+}
+
+Instant Disk::hold_current_thread(Instant until) const {
+  if (until > kernel_.now() && !kernel_.scheduler().idle()) {
+    kernel_.scheduler().current().call.holding_disk = time_of_disk(number_);
+  }
+  return until;
 }
 
 void Disk::change(const scenario::Disk& settings) {
@@ -114,7 +124,7 @@ void Disk::change(const scenario::Disk& settings) {
   journal_writes_.follow(retiming);
   statistics.follow(kernel_.now(), retiming);
   kernel_.retime(
-      [&](Instant deadline, TimeBase base) { return base == TimeBase::kDisk ? retiming(deadline) : deadline; });
+      [&](Instant deadline, TimeBase base) { return base == time_of_disk(number_) ? retiming(deadline) : deadline; });
   retimings_.push_back(std::move(retiming));
 }
 
@@ -125,8 +135,10 @@ void Disk::catch_up(DiskWork& work) const {
 }
 
 Instant Disk::advance(DiskWork& work) {
+  ensure(work.to_read.empty() || work.to_read.disk() == number_, "a disk reads only its own pages");
+  work.disk = number_;
   catch_up(work);
-  make_way_for_processes();
+  memory.make_way_for_processes();
   if (work.reader == 0 && !kernel_.scheduler().idle()) {
     work.reader = kernel_.scheduler().current().tid();
   }
@@ -134,7 +146,7 @@ Instant Disk::advance(DiskWork& work) {
     take_runs_to_write(work, cache.dirty(), std::exchange(work.to_write, {}));
   }
   work.is_behind_others |= queue_.drained_at() > kernel_.now() + std::max(settings().latency, kTurn / 2);
-  const Instant turn_ends = std::max(kernel_.now(), queue_.drained_at()) + kTurn;
+  const Instant turn_ends = end_of_turn();
   while (work.has_transfers()) {
     if (queue_.drained_at() >= turn_ends) {
       return queue_.drained_at();
@@ -148,6 +160,7 @@ Instant Disk::advance(DiskWork& work) {
     return work.answered;
   }
   if (std::exchange(work.flush, false)) {
+    faults_.meet(number_, devices::DiskFaultWatch::kFlush);
     work.flushed = queue_.flush(kernel_.now());
     statistics.add(devices::DiskStatistics::kFlush, kernel_.now(), work.flushed, 0);
     if (work.commits) {
@@ -186,9 +199,10 @@ void Disk::submit_one(DiskWork& work) {
   } else if (work.direct_bytes > 0) {
     const uint64_t bytes = std::min(work.direct_bytes, Pages::kPerGroup * Pages::kBytesEach);
     work.direct_bytes -= bytes;
+    const uint64_t sector = std::exchange(work.direct_sector, work.direct_sector + bytes / kSectorBytes);
     if (!work.direct_bytes_are_read) {
-      spend_time(work, devices::DiskStatistics::kWrite, bytes);
-    } else if (!transfer(work, devices::DiskStatistics::kRead, bytes)) {
+      spend_time(work, devices::DiskStatistics::kWrite, sector, bytes);
+    } else if (!transfer(work, devices::DiskStatistics::kRead, sector, bytes)) {
       fail(work);
     }
   } else {
@@ -204,15 +218,17 @@ bool Disk::will_fail_direct_write(uint64_t bytes) {
   return fails;
 }
 
-Instant Disk::spend_time(DiskWork& work, devices::DiskStatistics::Kind kind, uint64_t bytes) {
-  const Instant answered = queue_.transfer(kernel_.now(), bytes);
+Instant Disk::spend_time(DiskWork& work, devices::DiskStatistics::Kind kind, uint64_t sector, uint64_t bytes) {
+  faults_.meet(number_, devices::DiskFaultWatch::kTransfer);
+  const Instant answered = queue_.transfer(kernel_.now(), bytes, {{sector, kind == devices::DiskStatistics::kWrite}});
   statistics.add(kind, kernel_.now(), answered, bytes);
   work.answered = std::max(work.answered, answered);
   return answered;
 }
 
-std::optional<Instant> Disk::transfer(DiskWork& work, devices::DiskStatistics::Kind kind, uint64_t bytes) {
-  const Instant answered = spend_time(work, kind, bytes);
+std::optional<Instant> Disk::transfer(DiskWork& work, devices::DiskStatistics::Kind kind, uint64_t sector,
+                                      uint64_t bytes) {
+  const Instant answered = spend_time(work, kind, sector, bytes);
   return queue_.fails() ? std::nullopt : std::optional(answered);
 }
 
@@ -224,10 +240,10 @@ bool Disk::write(DiskWork& work, Pages run) {
   started_.remove(run);
   refused_.remove(run);
   const std::optional<Instant> answered =
-      transfer(work, devices::DiskStatistics::kWrite, run.count() * Pages::kBytesEach);
+      transfer(work, devices::DiskStatistics::kWrite, sector_of(run.first), run.count() * Pages::kBytesEach);
   if (answered) {
     writes_.add(kernel_.now(), run, *answered);
-  } else if (kernel_.spec().disk.failed_sync == scenario::Disk::FailedSync::kClean) {
+  } else if (settings().failed_sync == scenario::Disk::FailedSync::kClean) {
     failed.add(run);
     failures_to_tell.add(run);
   } else {
@@ -240,20 +256,20 @@ bool Disk::write(DiskWork& work, Pages run) {
 
 // Nobody has asked for these pages, so a failure is not told.
 void Disk::write_backlog(DiskWork& work) {
-  const Pages run = next_in_sweep(cache.dirty(), backlog_cursor_);
+  const Pages run = next_in_sweep(cache.dirty(), Pages::of_disk(number_), backlog_cursor_);
   work.backlog_pages -= run.empty() ? work.backlog_pages : std::min(work.backlog_pages, run.count());
   write(work, run);
 }
 
 void Disk::write_started() {
-  const Instant turn_ends = std::max(kernel_.now(), queue_.drained_at()) + kTurn;
+  const Instant turn_ends = end_of_turn();
   while (started_.count() > 0 && queue_.drained_at() < turn_ends) {
     write_next_started();
   }
 }
 
 void Disk::write_next_started() {
-  const Pages next = next_in_sweep(started_, started_cursor_);
+  const Pages next = next_in_sweep(started_, Pages::of_disk(number_), started_cursor_);
   const Pages run = cache.dirty().first_in(next);
   started_.remove({next.first, run.end});
   DiskWork unawaited;
@@ -283,7 +299,7 @@ void Disk::read(DiskWork& work) {
       count_io(*reader, kBytesFromDisk, absent.count() * Pages::kBytesEach);
     }
     const std::optional<Instant> answered =
-        transfer(work, devices::DiskStatistics::kRead, absent.count() * Pages::kBytesEach);
+        transfer(work, devices::DiskStatistics::kRead, sector_of(absent.first), absent.count() * Pages::kBytesEach);
     if (!answered) {
       return fail(work);
     }
@@ -331,7 +347,7 @@ Instant Disk::submit_now(DiskWork work) {
   while (work.has_transfers()) {
     advance(work);
   }
-  return work.answered;
+  return hold_current_thread(work.answered);
 }
 
 Instant Disk::read_now(Pages pages) {
@@ -340,16 +356,18 @@ Instant Disk::read_now(Pages pages) {
 }
 
 DiskWork Disk::started_writes(Pages pages) const {
-  DiskWork work{.answered = writes_.last_answer_for(pages)};
+  DiskWork work{.answered = writes_.last_answer_for(pages), .disk = number_};
   take_runs_to_write(work, refused_, pages);
   take_runs_to_write(work, started_, pages);
   return work;
 }
 
-DiskWork Disk::sync_of_all() { return {.to_write = kAllPages, .flush = true, .commits = true}; }
+DiskWork Disk::sync_of_all() const {
+  return {.to_write = Pages::of_disk(number_), .flush = true, .commits = true, .disk = number_};
+}
 
 uint64_t Disk::add_dirty(Pages pages) {
-  if (cache.dirty().count() == 0) {
+  if (cache.dirty_on(number_) == 0) {
     dirty_since_ = kernel_.now();
   }
   const uint64_t dirtied = cache.add_dirty(pages);
@@ -374,12 +392,12 @@ void Disk::on_expiry() {
     write_started();
     return set(std::max(kernel_.now(), queue_.drained_at()));
   }
-  const uint64_t dirty = cache.dirty().count();
+  const uint64_t dirty = cache.dirty_on(number_);
   if (background_.empty() && dirty > 0 && kernel_.now() >= dirty_since_ + kWriteBackAge) {
     dirty_since_ = kernel_.now();
     background_.push_back({.backlog_pages = dirty});
-  } else if (background_.empty() && dirty > background_limit()) {
-    background_.push_back({.backlog_pages = dirty - background_limit()});
+  } else if (background_.empty() && dirty > 0 && cache.dirty().count() > background_limit()) {
+    background_.push_back({.backlog_pages = std::min(dirty, cache.dirty().count() - background_limit())});
   }
   background_runs_ = !background_.empty();
   if (!background_runs_) {
@@ -397,12 +415,12 @@ void Disk::lose_power() {
   cancel();
   failed = {};
   failures_to_tell = {};
-  cache.drop(kAllPages);
+  cache.drop(Pages::of_disk(number_));
   queue_.lose_power();
   reads_ = writes_ = {};
   journal_writes_ = {};
   statistics.lose_power(kernel_.now());
-  major_faults = 0;
+  memory.major_faults = 0;
   started_ = refused_ = {};
   background_.clear();
   background_runs_ = false;

@@ -4,13 +4,16 @@
 #include <functional>
 #include <list>
 #include <optional>
+#include <string>
 #include <utility>
 #include <vector>
 
+#include "guest/devices/disk_fault_watch.h"
 #include "guest/devices/disk_queue.h"
 #include "guest/devices/disk_statistics.h"
 #include "guest/kernel/core/timer.h"
 #include "guest/kernel/files/disk/disk_work.h"
+#include "guest/kernel/files/disk/file_memory.h"
 #include "guest/kernel/files/disk/journal_writes.h"
 #include "guest/kernel/files/disk/page_cache.h"
 
@@ -18,11 +21,18 @@ namespace simclock::kernel {
 
 class Kernel;
 
-// A guest's disk with its page cache: turns work into requests, and writes dirty pages back in the background.
+// One of a guest's disks, with its page cache: turns work into requests, and writes dirty pages back in the background.
 class Disk final : private Timer {
  public:
-  explicit Disk(Kernel& kernel);
+  static constexpr uint64_t kSectorBytes = devices::DiskQueue::kSectorBytes;
+  // It may wrap round, since only the sequence matters.
+  static uint64_t sector_of(uint64_t page) { return page * (Pages::kBytesEach / kSectorBytes); }
 
+  Disk(Kernel& kernel, uint8_t number, FileMemory& shared_memory, devices::DiskFaultWatch& faults);
+
+  [[nodiscard]] uint8_t number() const { return number_; }
+  // For its streams of chance.
+  [[nodiscard]] std::string label() const;
   [[nodiscard]] const scenario::Disk& settings() const { return queue_.settings(); }
   // Every wait for the disk then ends as its new speed has it.
   void change(const scenario::Disk& settings);
@@ -53,29 +63,36 @@ class Disk final : private Timer {
   uint64_t add_dirty(Pages pages);
   [[nodiscard]] uint64_t background_limit() const { return cache.capacity() / 10; }
   [[nodiscard]] uint64_t dirty_limit() const { return cache.capacity() / 5; }
-  static DiskWork sync_of_all();
+  [[nodiscard]] DiskWork sync_of_all() const;
   [[nodiscard]] const JournalWrites& journal_writes() const { return journal_writes_; }
 
   [[nodiscard]] uint64_t size_in_pages() const { return queue_.settings().size / Pages::kBytesEach; }
   [[nodiscard]] uint64_t free_pages() const {
     return size_in_pages() - std::min(size_in_pages(), allocated.count() - released_pages);
   }
-  uint64_t next_file_number() { return next_file_number_++; }
+  // A write has found too little room, or a program has asked how much there is.
+  void note_want_of_room() const { faults_.meet(number_, devices::DiskFaultWatch::kRoom); }
+  // For a new file. Gives the first.
+  uint64_t take_page_numbers(uint64_t count);
+  // For an instant of this disk's that the running thread will wait for, with no DiskWork. Gives it back.
+  Instant hold_current_thread(Instant until) const;  // NOLINT(modernize-use-nodiscard)
+
+  // See PageCache.
+  void on_loss(Pages pages);
+  void on_clean(Pages pages);
 
   void lose_power();
   [[nodiscard]] uint32_t power_losses() const { return power_losses_; }
 
-  PageCache cache;
+  FileMemory& memory;
+  PageCache& cache;
   devices::DiskStatistics statistics;  // Since the last boot.
-  uint64_t most_locked_bytes = 0;      // What was last counted, and all that may have been locked since.
-  uint64_t major_faults = 0;
-  PageSet with_data;  // The rest of a file is holes, which take no time to read.
+  PageSet with_data;                   // The rest of a file is holes, which take no time to read.
   PageSet allocated;
   // Under `failed_sync: clean`, the pages whose writes have failed. They are cached and clean, yet not on the disk.
   PageSet failed;
   WriteFailures failures_to_tell;
   std::function<void(Pages)> on_loss_of_failed;  // Some of them may have left the cache. It may not change that.
-  PageSet mapped;                                // Of files whose mappings wait for their pages.
   PageSet open_to_stores;  // Dirty pages that have had a store since a sync of them last began. Stores reach no others.
   uint64_t released_pages = 0;  // Allocated to deleted files, which a power loss may yet bring back.
 
@@ -93,13 +110,13 @@ class Disk final : private Timer {
   };
 
   void on_expiry() override;
-  void make_way_for_processes();
+  [[nodiscard]] Instant end_of_turn() const;
   void catch_up(DiskWork& work) const;
   void start_background();
   void submit_one(DiskWork& work);
   // Gives the instant of the answer, unless the request fails.
-  Instant spend_time(DiskWork& work, devices::DiskStatistics::Kind kind, uint64_t bytes);
-  std::optional<Instant> transfer(DiskWork& work, devices::DiskStatistics::Kind kind, uint64_t bytes);
+  Instant spend_time(DiskWork& work, devices::DiskStatistics::Kind kind, uint64_t sector, uint64_t bytes);
+  std::optional<Instant> transfer(DiskWork& work, devices::DiskStatistics::Kind kind, uint64_t sector, uint64_t bytes);
   // False if the work must stop, since the request has failed.
   bool write(DiskWork& work, Pages run);
   void write_started();
@@ -109,6 +126,8 @@ class Disk final : private Timer {
   void read(DiskWork& work);
 
   Kernel& kernel_;
+  uint8_t number_;
+  devices::DiskFaultWatch& faults_;
   devices::DiskQueue queue_;
   std::vector<devices::Retiming>
       retimings_;   // Work is kept by whoever waits for it, and hears of these at its next turn.
@@ -120,9 +139,8 @@ class Disk final : private Timer {
   PageSet refused_;  // Their last writes have failed, and left them dirty.
   uint64_t started_cursor_ = 0;
   uint64_t backlog_cursor_ = 0;
-  uint64_t next_file_number_ = 0;
+  uint64_t numbered_pages_ = 0;
   Instant dirty_since_;
-  Instant next_look_at_memory_;
   uint32_t power_losses_ = 0;
   bool background_runs_ = false;
 };

@@ -16,6 +16,7 @@ struct DiskWork {
   uint64_t backlog_pages = 0;        // As many dirty pages of any files.
   bool awaits_room = false;          // Until the disk's queue would hold all the writes that have been started.
   uint64_t direct_bytes = 0;
+  uint64_t direct_sector = 0;  // Where they begin.
   bool direct_bytes_are_read = false;
   bool is_doomed = false;              // A write has had no effect, since the disk is going to fail it.
   Pages to_read;                       // Those of them that hold data and are not cached.
@@ -29,6 +30,7 @@ struct DiskWork {
   Instant answered = Instant::min();  // The last answer to the transfers that have been submitted.
   Instant flushed = Instant::min();
   size_t retimings_seen = SIZE_MAX;  // By those two. Work is first advanced at the instant when it is made.
+  uint8_t disk = 0;                  // Whose work it is. Work that has `to_read` need not say.
 
   [[nodiscard]] bool has_transfers() const {
     return !to_write.empty() || !runs_to_write.empty() || backlog_pages > 0 || awaits_room || direct_bytes > 0 ||

@@ -20,7 +20,7 @@ Novelty novelty(bool of_data, bool of_room) {
 }  // namespace
 
 FilePages::FilePages(Disk& disk, uint64_t given_bytes)
-    : disk_(disk), first_page_(disk.next_file_number() * (kMostBytes / kPage)) {
+    : disk_(disk), first_page_(disk.take_page_numbers(kMostBytes / kPage)) {
   const Pages given = touched_by(0, given_bytes);
   disk_.with_data.add(given);
   filled_.add(given);
@@ -56,7 +56,11 @@ uint64_t FilePages::next_hole(uint64_t offset) const {
 uint64_t FilePages::room_for(uint64_t offset, uint64_t length) const {
   const Pages wanted = touched_by(offset, length);
   const uint64_t end = disk_.allocated.reach(wanted, disk_.free_pages());
-  return end == wanted.end ? length : std::max(offset_of(end), offset) - offset;
+  if (end == wanted.end) {
+    return length;
+  }
+  disk_.note_want_of_room();
+  return std::max(offset_of(end), offset) - offset;
 }
 
 void FilePages::allocate(uint64_t offset, uint64_t length) {
@@ -115,6 +119,7 @@ void FilePages::note_write(uint64_t offset, uint64_t length, DiskWork& work) {
 
 void FilePages::note_direct_write(uint64_t offset, uint64_t length, DiskWork& work) {
   disk_.cache.drop(touched_by(offset, length));
+  work.direct_sector = work.direct_bytes == 0 ? sector_at(offset) : work.direct_sector;
   work.direct_bytes += length;
   note_data(touched_by(offset, length));
 }
@@ -123,7 +128,13 @@ DiskWork FilePages::direct_read(uint64_t offset, uint64_t length) const {
   const Pages pages = touched_by(offset, length);
   return {.to_write = pages,
           .direct_bytes = std::min(length, disk_.with_data.count_in(pages) * kPage),
-          .direct_bytes_are_read = true};
+          .direct_sector = sector_at(offset),
+          .direct_bytes_are_read = true,
+          .disk = disk_.number()};
+}
+
+uint64_t FilePages::sector_at(uint64_t offset) const {
+  return Disk::sector_of(first_page_) + offset / Disk::kSectorBytes;
 }
 
 void FilePages::prefetch(uint64_t offset, uint64_t length) const {

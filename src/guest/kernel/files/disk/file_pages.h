@@ -73,6 +73,8 @@ class FilePages {
   uint32_t mappings_that_wait = 0;  // See MappedReads.
 
  private:
+  [[nodiscard]] uint64_t sector_at(uint64_t offset) const;
+
   Disk& disk_;
   uint64_t first_page_;
   PageSet filled_;  // Those that hold data or are reserved. Every fstat and lseek asks how many they are.

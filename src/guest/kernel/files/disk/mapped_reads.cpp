@@ -9,12 +9,12 @@ namespace simclock::kernel {
 
 MappedReads::MappedReads(FilePages& pages) : pages_(pages) {
   ++pages_.mappings_that_wait;
-  pages_.disk().mapped.add(pages_.all());
+  pages_.disk().memory.mapped.add(pages_.all());
 }
 
 MappedReads::~MappedReads() {
   if (--pages_.mappings_that_wait == 0) {
-    pages_.disk().mapped.remove(pages_.all());
+    pages_.disk().memory.mapped.remove(pages_.all());
   }
 }
 

@@ -1,5 +1,6 @@
 #include "guest/kernel/files/disk/page_cache.h"
 
+#include <algorithm>
 #include <bit>
 #include <cmath>
 #include <utility>
@@ -97,9 +98,20 @@ uint64_t PageCache::take_lately_evicted(uint64_t number, uint64_t mask) {
 uint64_t PageCache::add_dirty(Pages pages) {
   const uint64_t dirtied = dirty_.add(pages);
   if (dirtied > 0) {
+    dirty_by_disk_.resize(std::max<size_t>(dirty_by_disk_.size(), pages.disk() + 1));
+    dirty_by_disk_[pages.disk()] += dirtied;
     insert(pages, false);
   }
   return dirtied;
+}
+
+void PageCache::mark_clean(Pages pages) {
+  const uint64_t before = dirty_.count();
+  dirty_.remove(pages);
+  if (dirty_.count() < before) {
+    dirty_by_disk_[pages.disk()] -= before - dirty_.count();
+  }
+  on_clean(pages);
 }
 
 void PageCache::lock(Pages pages) {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <utility>
+#include <vector>
 
 #include "guest/kernel/files/disk/page_set.h"
 
@@ -14,6 +15,7 @@ namespace simclock::kernel {
 // Which pages count as being in the guest's memory, and which of those are dirty. It holds no bytes.
 // As on Linux, a page becomes active when it is used a second time, or is wanted again soon after it was evicted. Only
 // inactive pages are evicted, so what is read or written once cannot push out what is in use.
+// It may serve several disks, but each run of pages that it is given lies on one.
 class PageCache {
  public:
   explicit PageCache(uint64_t capacity) : capacity_(capacity) {}
@@ -22,6 +24,7 @@ class PageCache {
   [[nodiscard]] uint64_t count() const { return count_; }
   [[nodiscard]] uint64_t active_count() const { return active_count_; }
   [[nodiscard]] const PageSet& dirty() const { return dirty_; }
+  [[nodiscard]] uint64_t dirty_on(size_t disk) const { return disk < dirty_by_disk_.size() ? dirty_by_disk_[disk] : 0; }
   [[nodiscard]] bool has_overflowed() const { return has_overflowed_; }
 
   // They are told of pages that may have left, and of pages that may have ceased to be dirty. Neither may change the
@@ -47,10 +50,7 @@ class PageCache {
   uint64_t add(Pages pages);
   // Gives how many were clean or absent.
   uint64_t add_dirty(Pages pages);
-  void mark_clean(Pages pages) {
-    dirty_.remove(pages);
-    on_clean(pages);
-  }
+  void mark_clean(Pages pages);
   void drop_clean(Pages pages);
   void drop(Pages pages);
 
@@ -103,6 +103,7 @@ class PageCache {
   std::map<uint64_t, Evicted> evicted_;
   std::deque<std::pair<uint64_t, uint64_t>> evictions_;  // Each has the age and the group's number.
   PageSet dirty_;
+  std::vector<uint64_t> dirty_by_disk_;
   PageSet locked_;
   uint64_t locked_count_ = 0;  // Of those that are present.
   bool knows_locks_ = true;

@@ -8,9 +8,10 @@ namespace simclock::kernel {
 namespace {
 
 struct Line {
-  MountFacts facts;
+  MountFacts facts = facts_of(Mount::kDisk);
   std::string path;
   const char* access = "rw";
+  std::string source = facts.source;
 };
 
 std::string escaped(std::string_view path) {
@@ -32,8 +33,11 @@ std::vector<Line> lines_for(const scenario::Guest& guest) {
   }
   for (size_t index = 0; index < guest.mounts.size(); ++index) {
     const scenario::GuestMount& mount = guest.mounts[index];
-    const Line line{facts_of(mount.in_memory() ? mount_of_scenario(index) : Mount::kDisk), escaped(mount.path),
-                    mount.read_only ? "ro" : "rw"};
+    Line line{facts_of(mount.in_memory() ? mount_of_scenario(index) : mount_of_disk(mount.disk)), escaped(mount.path),
+              mount.read_only ? "ro" : "rw"};
+    if (mount.disk > 0) {
+      line.source = "/dev/" + guest.disks[mount.disk - 1].device;
+    }
     const auto replaced = std::ranges::find(lines, line.path, &Line::path);
     (replaced != lines.end() ? *replaced : lines.emplace_back()) = line;
   }
@@ -44,18 +48,18 @@ std::vector<Line> lines_for(const scenario::Guest& guest) {
 
 std::string mounts_text(const scenario::Guest& guest) {
   std::string text;
-  for (const auto& [facts, path, access] : lines_for(guest)) {
-    text += fmt::format("{} {} {} {},noatime 0 0\n", facts.source, path, facts.type, access);
+  for (const auto& [facts, path, access, source] : lines_for(guest)) {
+    text += fmt::format("{} {} {} {},noatime 0 0\n", source, path, facts.type, access);
   }
   return text;
 }
 
 std::string mount_info_text(const scenario::Guest& guest) {
   std::string text;
-  for (int id = 1; const auto& [facts, path, access] : lines_for(guest)) {
-    const bool is_bound = facts.major == facts_of(Mount::kDisk).major;
+  for (int id = 1; const auto& [facts, path, access, source] : lines_for(guest)) {
+    const bool is_bound = source == facts_of(Mount::kDisk).source;
     text += fmt::format("{} 1 {}:{} {} {} {},noatime - {} {} rw\n", id++, facts.major, facts.minor,
-                        is_bound ? path : "/", path, access, facts.type, facts.source);
+                        is_bound ? path : "/", path, access, facts.type, source);
   }
   return text;
 }

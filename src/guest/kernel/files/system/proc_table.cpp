@@ -28,7 +28,7 @@ std::string uuid_from(Random& random) {
 std::string fresh_uuid(const Subject& about) { return uuid_from(about.kernel.random()); }
 
 std::string boot_id(const Subject& about) {
-  const uint32_t boots = about.kernel.files().volume().disk().power_losses();
+  const uint32_t boots = about.kernel.files().volume().drive(0).disk().power_losses();
   Random random = identity_stream(about.kernel, "boot" + std::to_string(boots));
   return uuid_from(random);
 }

@@ -5,6 +5,7 @@
 
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
+#include "guest/kernel/files/system/storage_text.h"
 #include "guest/kernel/files/tree/special_nodes.h"
 #include "guest/kernel/files/tree/volume.h"
 
@@ -19,7 +20,7 @@ Result<Subject> find_subject(Kernel& kernel, SubjectId id, const Process& asker)
   if (process == nullptr || (id.tid != 0 && thread == nullptr)) {
     return Errno{ESRCH};
   }
-  return Subject{kernel, *process, thread, id.core};
+  return Subject{kernel, *process, thread, id.core, id.disk};
 }
 
 std::string text_of(const TableEntry& entry, const Subject& subject) {
@@ -87,11 +88,27 @@ struct Child {
   Kind kind;
 
   [[nodiscard]] bool is_for_each_core() const { return name.ends_with('#'); }
+  [[nodiscard]] bool is_for_each_disk() const { return name == "@" || name == "%"; }
   [[nodiscard]] uint32_t copies(Kernel& kernel) const {
-    return is_for_each_core() ? kernel.scheduler().cores().size() : 1;
+    return is_for_each_core() ? kernel.scheduler().cores().size() : is_for_each_disk() ? kernel.spec().disk_count() : 1;
   }
-  [[nodiscard]] std::string name_of_copy(uint32_t copy) const {
+  [[nodiscard]] std::string name_of_copy(Volume& volume, uint32_t copy) const {
+    if (is_for_each_disk()) {
+      return name == "@" ? volume.drive(copy).device_name() : device_number_text(copy);
+    }
     return is_for_each_core() ? std::string(name.substr(0, name.size() - 1)) + std::to_string(copy) : std::string(name);
+  }
+  // Which of them has that name.
+  [[nodiscard]] std::optional<uint32_t> copy_named(Volume& volume, std::string_view wanted) const {
+    if (!is_for_each_core() && !is_for_each_disk()) {
+      return name == wanted ? std::optional(0) : std::nullopt;
+    }
+    for (uint32_t copy = 0; copy < copies(volume.kernel()); ++copy) {
+      if (name_of_copy(volume, copy) == wanted) {
+        return copy;
+      }
+    }
+    return std::nullopt;
   }
 };
 
@@ -126,21 +143,19 @@ std::shared_ptr<Node> TableDirectory::adopt(std::shared_ptr<Node> child, std::st
 }
 
 Result<std::shared_ptr<Node>> TableDirectory::find(const Process& asker, std::string_view name) {
-  const Subject about = TRY(subject(asker));
+  Subject about = TRY(subject(asker));
   for (const TableEntry& entry : table_) {
     const std::optional<Child> child = child_from(entry, prefix_);
-    for (uint32_t core = 0; child && child->is_for_each_core() && core < child->copies(about.kernel); ++core) {
-      if (child->name_of_copy(core) == name) {
-        return make_child<TableDirectory>(name, mode_of(Kind::kFolder), table_, SubjectId{.core = core},
-                                          prefix_ + std::string(child->name) + "/");
-      }
-    }
-    if (!child || child->is_for_each_core() || child->name != name) {
+    const std::optional<uint32_t> copy = child ? child->copy_named(volume(), name) : std::nullopt;
+    if (!copy) {
       continue;
     }
+    SubjectId id = subject_;
+    about.core = id.core = child->is_for_each_core() ? *copy : id.core;
+    about.disk = id.disk = child->is_for_each_disk() ? *copy : id.disk;
     const uint32_t mode = mode_of(child->kind);
     if (child->kind == Kind::kFolder) {
-      return make_child<TableDirectory>(name, mode, table_, subject_, prefix_ + std::string(name) + "/");
+      return make_child<TableDirectory>(name, mode, table_, id, prefix_ + std::string(child->name) + "/");
     }
     if (child->kind == Kind::kLink) {
       const std::shared_ptr<Node> node = entry.find_destination != nullptr ? entry.find_destination(about) : nullptr;
@@ -157,7 +172,7 @@ Result<std::vector<DirectoryEntry>> TableDirectory::list(const Process& /*asker*
   for (const TableEntry& entry : table_) {
     const std::optional<Child> child = child_from(entry, prefix_);
     for (uint32_t copy = 0; child && copy < child->copies(volume().kernel()); ++copy) {
-      if (const std::string name = child->name_of_copy(copy);
+      if (const std::string name = child->name_of_copy(volume(), copy);
           std::ranges::count(listing, name, &DirectoryEntry::name) == 0) {
         listing.push_back({name, mode_of(child->kind) & S_IFMT, inode_for(name)});
       }

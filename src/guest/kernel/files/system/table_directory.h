@@ -20,6 +20,7 @@ struct Subject {
   Process& process;
   Thread* thread;     // Set under /proc/PID/task.
   uint32_t core = 0;  // Set under a folder that there is one of for each core.
+  uint32_t disk = 0;  // Likewise.
 };
 
 struct TableEntry {
@@ -40,7 +41,9 @@ struct TableEntry {
   constexpr TableEntry(std::string_view entry_path, FindNode finder, const char* entry_text)
       : path(entry_path), text(entry_text), find_destination(finder), kind(Kind::kLink) {}
 
-  std::string_view path;  // With the folders that lead to it. A # at the end of one's name is each core's number.
+  // With the folders that lead to it. A # at the end of one's name is each core's number. The name @ is each disk's
+  // name, and % is each disk's device number.
+  std::string_view path;
   const char* text = nullptr;
   Generate generate = nullptr;
   FindNode find_destination = nullptr;
@@ -54,6 +57,7 @@ struct SubjectId {
   int pid = 0;
   int tid = 0;
   uint32_t core = 0;
+  uint32_t disk = 0;
 };
 
 class TableDirectory : public Directory {

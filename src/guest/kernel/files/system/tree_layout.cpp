@@ -5,6 +5,7 @@
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/files/standard_files.h"
 #include "guest/kernel/files/storage/host_io.h"
+#include "guest/kernel/files/system/block_device.h"
 #include "guest/kernel/files/system/devices.h"
 #include "guest/kernel/files/system/etc.h"
 #include "guest/kernel/files/system/proc.h"
@@ -150,8 +151,9 @@ std::shared_ptr<Node> node_to_mount(Volume& volume, size_t index) {
     return folder ? *folder : std::make_shared<StoredDirectory>(folder_info(root, mount.path, {}));
   }
   if (mount.kind != Kind::kWhatIsThere) {
-    NodeInfo info = folder_info(root, mount.path,
-                                {mount.in_memory() ? mount_of_scenario(index) : Mount::kDisk, mount.permissions, true});
+    NodeInfo info = folder_info(
+        root, mount.path,
+        {mount.in_memory() ? mount_of_scenario(index) : mount_of_disk(mount.disk), mount.permissions, true});
     if (mount.kind != Kind::kText) {
       return std::make_shared<StoredDirectory>(info);
     }
@@ -159,9 +161,8 @@ std::shared_ptr<Node> node_to_mount(Volume& volume, size_t index) {
     return std::make_shared<RegularFile>(info, as_view(mount.source));
   }
   const auto there = folder_at(volume, mount.path, {.is_users = !volume.has_image()});
-  return there->mount() == Mount::kDisk
-             ? there
-             : std::make_shared<StoredDirectory>(folder_info(root, mount.path, {.is_users = true}));
+  return there->is_on_disk() ? there
+                             : std::make_shared<StoredDirectory>(folder_info(root, mount.path, {.is_users = true}));
 }
 
 void put_etc(Volume& volume) {
@@ -207,6 +208,7 @@ void TreeLayout::renew_memory_mounts() {
   put_folder(*devices, "pts", {Mount::kDevices});
   put_folder(*devices, "mqueue", {Mount::kDevices, kSharedFolder});
   put_folder(*devices, "shm", {Mount::kSharedMemory, kSharedFolder});
+  put_raw_devices(*devices);
   memory_mounts_.push_back(devices);
   // An image's own has folders that its servers need.
   if (!volume_.has_image()) {
@@ -228,6 +230,26 @@ std::shared_ptr<StoredDirectory> TreeLayout::find_working_folder() const {
 std::shared_ptr<StoredDirectory> TreeLayout::folder_to_start_in() {
   const auto folder = reach_folder(volume_, volume_.kernel().spec().working_folder, true);
   return folder ? folder : volume_.root();
+}
+
+// They belong to the guest's user, as a rule of udev would have it.
+void TreeLayout::put_raw_devices(StoredDirectory& folder) {
+  constexpr uint32_t kDiskGroup = 6;
+  const std::vector<scenario::NamedDisk>& disks = volume_.kernel().spec().disks;
+  raw_devices_.resize(disks.size());
+  for (size_t index = 0; index < disks.size(); ++index) {
+    if (!disks[index].is_raw) {
+      continue;
+    }
+    NodeInfo info = folder.info_for(disks[index].device, S_IFBLK | 0660);
+    info.mount = mount_of_disk(index + 1);
+    info.attributes.uid = volume_.user();
+    info.attributes.gid = kDiskGroup;
+    std::shared_ptr<Node>& device = raw_devices_[index];
+    device = device ? device : std::make_shared<BlockDevice>(info);
+    device->restore_attributes(info.attributes);
+    folder.set_entry(disks[index].device, device);
+  }
 }
 
 void TreeLayout::put_mounts() {
@@ -274,7 +296,7 @@ void TreeLayout::join_second_places() {
 
 void TreeLayout::put_working_folder() {
   const auto folder = folder_at(volume_, volume_.kernel().spec().working_folder, {.is_users = true});
-  are_files_on_disk_ = folder->mount() == Mount::kDisk;
+  are_files_on_disk_ = folder->is_on_disk();
   for (const scenario::GuestFile& file : volume_.kernel().spec().files) {
     put_bundled_file(folder, file);
   }

@@ -24,6 +24,7 @@ class TreeLayout {
   void renew_memory_mounts();
 
  private:
+  void put_raw_devices(StoredDirectory& folder);
   void put_mounts();
   void join_second_places();
   void put_working_folder();
@@ -32,6 +33,7 @@ class TreeLayout {
   bool are_files_on_disk_ = false;  // The scenario's. In memory, each boot needs them again.
   std::shared_ptr<Node> null_device_;
   std::vector<std::shared_ptr<StoredDirectory>> memory_mounts_;
+  std::vector<std::shared_ptr<Node>> raw_devices_;  // For each of the guest's `disks`, or null.
   std::vector<std::shared_ptr<Node>> mounted_;
   std::vector<std::shared_ptr<Node>> covered_;  // What the guest has moved to where each of those goes.
 };

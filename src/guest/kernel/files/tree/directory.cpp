@@ -31,7 +31,7 @@ size_t encode(const DirectoryEntry& entry, OpenDirectory::Layout layout, dirent6
 
 void Directory::describe(struct stat& status) const {
   Node::describe(status);
-  if (mount() == Mount::kDisk) {
+  if (is_on_disk()) {
     status.st_size = kBlockBytes;
     status.st_blocks = kBlockBytes / S_BLKSIZE;
   }

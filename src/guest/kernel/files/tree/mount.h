@@ -7,9 +7,10 @@
 
 namespace simclock::kernel {
 
-// Which file system a node is on. Only kDisk outlasts a power loss or takes time.
+// Which file system a node is on. Only those on disks outlast a power loss or take time.
 // From kFirstOfScenario on come the guest's `mounts`, of which only those in memory are file systems of their own.
-enum class Mount : uint8_t {
+// From kSecondDisk on come its `disks`.
+enum class Mount : uint16_t {
   kDisk,
   kProc,
   kSys,
@@ -19,8 +20,18 @@ enum class Mount : uint8_t {
   kPipes,
   kSockets,
   kAnonymous,
-  kFirstOfScenario
+  kFirstOfScenario,
+  kSecondDisk = 1024
 };
+
+constexpr bool is_on_disk(Mount mount) { return mount == Mount::kDisk || mount >= Mount::kSecondDisk; }
+constexpr Mount mount_of_disk(size_t number) {
+  return number == 0 ? Mount::kDisk : static_cast<Mount>(static_cast<size_t>(Mount::kSecondDisk) + number - 1);
+}
+// 0 for one that is on no disk.
+constexpr uint8_t disk_number_of(Mount mount) {
+  return mount < Mount::kSecondDisk ? 0 : static_cast<size_t>(mount) - static_cast<size_t>(Mount::kSecondDisk) + 1;
+}
 
 constexpr Mount mount_of_scenario(size_t index) {
   return static_cast<Mount>(static_cast<size_t>(Mount::kFirstOfScenario) + index);
@@ -51,6 +62,10 @@ inline constexpr std::array<MountFacts, 9> kMounts{{
 
 constexpr MountFacts facts_of(Mount mount) {
   constexpr uint32_t kFirstMinor = 24;
+  constexpr uint32_t kMinorsOfADisk = 16;
+  if (mount >= Mount::kSecondDisk) {
+    return {"", "", "ext4", EXT4_SUPER_MAGIC, kMounts[0].major, kMinorsOfADisk * disk_number_of(mount)};
+  }
   return mount < Mount::kFirstOfScenario
              ? kMounts[static_cast<size_t>(mount)]
              : MountFacts{"tmpfs",     "", "tmpfs",

@@ -61,7 +61,7 @@ void set_name(const Place& place, const std::shared_ptr<Node>& node) {
       changed->mark_changed();
     }
   }
-  folder.volume().journal().note_entry(folder, place.name, before);
+  folder.drive().journal().note_entry(folder, place.name, before);
 }
 
 void tell_folder(const Place& place, const Node& node, uint32_t event, uint32_t cookie = 0) {

@@ -40,6 +40,8 @@ Node::~Node() {
   }
 }
 
+Drive& Node::drive() const { return volume_.drive(disk_number_of(mount_)); }
+
 std::string Node::path_by(const NodeName& own) const {
   if (facts_of(mount_).path == nullptr) {
     return own.text;
@@ -151,7 +153,7 @@ Status Node::check_mount_is_writable() const {
 }
 
 void Node::set_attributes(const Attributes& attributes, uint32_t event) {
-  volume_.journal().note_attributes(*this);
+  drive().journal().note_attributes(*this);
   attributes_ = attributes;
   mark_changed();
   announce(event);
@@ -175,14 +177,14 @@ void Node::mark_modified(Change change) {
 }
 
 void Node::mark_changed(Change change) {
-  if (mount_ == Mount::kDisk) {
-    volume_.note_change(*this, change);
+  if (is_on_disk()) {
+    drive().note_change(*this, change);
   }
   attributes_.changed = volume_.kernel().realtime();
   pristine_ = false;
 }
 
-bool Node::is_at_risk() const { return mount_ == Mount::kDisk && volume_.will_lose_power(); }
+bool Node::is_at_risk() const { return is_on_disk() && volume_.will_lose_power(); }
 
 NodeExtras& Node::extras() {
   if (!extras_) {

@@ -17,6 +17,7 @@
 namespace simclock::kernel {
 
 class Directory;
+class Drive;
 class File;
 class Process;
 class Volume;
@@ -66,10 +67,14 @@ class Node : public std::enable_shared_from_this<Node> {
 
   [[nodiscard]] Volume& volume() const { return volume_; }
   [[nodiscard]] Mount mount() const { return mount_; }
+  [[nodiscard]] bool is_on_disk() const { return kernel::is_on_disk(mount_); }
+  // The guest's own, if it is on none.
+  [[nodiscard]] Drive& drive() const;
   [[nodiscard]] uint64_t inode() const { return inode_; }
   [[nodiscard]] const Attributes& attributes() const { return attributes_; }
   [[nodiscard]] uint32_t type() const { return attributes_.mode & S_IFMT; }
   [[nodiscard]] bool is_folder() const { return type() == S_IFDIR; }
+  [[nodiscard]] bool is_regular_or_raw() const { return type() == S_IFREG || type() == S_IFBLK; }
   [[nodiscard]] bool deleted() const { return links_ == 0; }
 
   // Where it was last seen, by a look-up or through an open file.

@@ -11,7 +11,7 @@ namespace simclock::kernel {
 
 NodeFile::NodeFile(std::shared_ptr<Node> node, int flags)
     : File(flags, std::move(node)),
-      tellings_at_open_(backing_node()->volume().disk().failures_to_tell.tellings()),
+      tellings_at_open_(backing_node()->drive().disk().failures_to_tell.tellings()),
       ways_(backing_node()->volume().second_places.ways) {
   if (!backing_node()->is_folder()) {
     backing_node()->add_open_name(name_);

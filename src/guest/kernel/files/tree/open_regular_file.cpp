@@ -27,7 +27,7 @@ OpenRegularFile::~OpenRegularFile() {
 }
 
 Status OpenRegularFile::check_alignment(const UserBuffer& buffer, uint64_t offset) {
-  const bool direct = is_direct() && file().mount() == Mount::kDisk;
+  const bool direct = is_direct() && file().is_on_disk();
   if (direct && (offset % kSectorBytes != 0 || !buffer.aligned_to(kSectorBytes))) {
     return Errno{EINVAL};
   }
@@ -37,7 +37,7 @@ Status OpenRegularFile::check_alignment(const UserBuffer& buffer, uint64_t offse
 Result<size_t> OpenRegularFile::write(Thread& thread, UserBuffer& buffer) {
   const uint64_t before = position_;
   const size_t written = TRY(SeekableFile::write(thread, buffer));
-  if ((status_flags & O_APPEND) != 0 && written > 0) {
+  if (appends() && written > 0) {
     position_ = file().size();
   }
   writes.moved_by += position_ - before;
@@ -58,12 +58,14 @@ Result<size_t> OpenRegularFile::write_at(Thread& thread, UserBuffer& buffer, uin
   if (buffer.remaining() == 0) {
     return 0;
   }
-  if ((status_flags & O_APPEND) != 0) {
+  if (appends()) {
     offset = file().size();  // Linux does so for pwrite too.
   }
   TRY(check_alignment(buffer, offset));
-  TRY(check_size_limit(thread, offset + 1));
-  buffer.limit(thread.process().limits[RLIMIT_FSIZE].rlim_cur - offset);
+  if (file().type() == S_IFREG) {
+    TRY(check_size_limit(thread, offset + 1));
+    buffer.limit(thread.process().limits[RLIMIT_FSIZE].rlim_cur - offset);
+  }
   buffer.limit(file().room_for(offset, buffer.remaining()));
   if (buffer.remaining() == 0) {
     return Errno{ENOSPC};
@@ -127,6 +129,7 @@ void OpenRegularFile::note_write(FilePages& pages, uint64_t offset, size_t count
 
 DiskWork OpenRegularFile::take_work_of_writes(bool syncs) {
   DiskWork work = std::exchange(writes.work, {});
+  work.disk = file().drive().disk().number();
   work.flush = syncs && !work.to_write.empty();
   work.to_write = syncs ? work.to_write : Pages{};
   return work;
@@ -201,7 +204,7 @@ SyscallResult OpenRegularFile::ioctl(Thread& thread, uint32_t request, uint64_t 
 }
 
 SyscallResult OpenRegularFile::fcntl(Thread& /*thread*/, int command, uint64_t argument) {
-  if (file().mount() == Mount::kDisk || (command != F_GET_SEALS && command != F_ADD_SEALS)) {
+  if (file().is_on_disk() || (command != F_GET_SEALS && command != F_ADD_SEALS)) {
     return Errno{EINVAL};
   }
   if (command == F_GET_SEALS) {

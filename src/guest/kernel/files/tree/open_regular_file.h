@@ -13,7 +13,7 @@ struct UnsettledWrites {
   uint64_t moved_by = 0;
 };
 
-class OpenRegularFile final : public SeekableFile {
+class OpenRegularFile : public SeekableFile {
  public:
   // What O_DIRECT aligns to.
   static constexpr size_t kSectorBytes = 512;
@@ -56,6 +56,7 @@ class OpenRegularFile final : public SeekableFile {
 
  private:
   [[nodiscard]] bool is_direct() const { return (status_flags & O_DIRECT) != 0; }
+  [[nodiscard]] bool appends() const { return (status_flags & O_APPEND) != 0 && backing_node()->type() == S_IFREG; }
   // Cuts the buffer to what the disk will let the write have. Gives false if that is nothing.
   bool ask_disk(const FilePages& pages, UserBuffer& buffer, uint64_t offset);
   void note_write(FilePages& pages, uint64_t offset, size_t count);

@@ -15,11 +15,11 @@ OrderedData::OrderedData(RegularFile& file, Transaction made_in)
       placed_end_(machine::page_ceil(file.size())),
       size_in_journal_(file.size()) {}
 
-Transaction OrderedData::running() const { return file_.volume().journal().running(); }
+Transaction OrderedData::running() const { return file_.drive().journal().running(); }
 
 void OrderedData::join_next_sync() {
   if (!is_linked()) {
-    file_.volume().add_to_syncs(*this);
+    file_.drive().add_to_syncs(*this);
   }
 }
 
@@ -30,7 +30,7 @@ uint64_t OrderedData::end_of_last_page() const {
 }
 
 void OrderedData::note_layout_change(Pages pages) {
-  const Journal& journal = file_.volume().journal();
+  const Journal& journal = file_.drive().journal();
   std::erase_if(placed_in_, [&](const auto& entry) { return journal.has_committed(entry.first); });
   layout_changed_in_ = journal.running();
   placed_in_[layout_changed_in_] += bytes_of_pages(pages);
@@ -247,7 +247,7 @@ void OrderedData::gather_direct_writes() {
 }
 
 FileRanges OrderedData::savable(const EarlyWrite& write, Transaction commit) const {
-  const Journal& journal = file_.volume().journal();
+  const Journal& journal = file_.drive().journal();
   FileRanges bytes = write.unsaved;
   if (write.transaction <= commit || journal.has_committed(write.transaction)) {
     return bytes;
@@ -294,7 +294,7 @@ void OrderedData::save(const Parts& parts) {
       early_writes_.erase(found);
     } else {
       for (const FileRange& part : bytes) {
-        file_.finish_part(write.sync, part, file_.volume().journal().has_committed(write.transaction));
+        file_.finish_part(write.sync, part, file_.drive().journal().has_committed(write.transaction));
       }
     }
   }

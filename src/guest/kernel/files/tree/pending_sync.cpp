@@ -1,6 +1,6 @@
 #include "guest/kernel/files/tree/pending_sync.h"
 
-#include "guest/kernel/files/tree/volume.h"
+#include "guest/kernel/files/tree/drive.h"
 
 namespace simclock::kernel {
 
@@ -16,14 +16,14 @@ void PendingSync::cover(RegularFile& file, uint64_t offset, uint64_t length) {
   }
 }
 
-void PendingSync::cover_journal() { position_ = volume_.journal().ended(); }
+void PendingSync::cover_journal() { position_ = drive_.journal().ended(); }
 
 void PendingSync::cover_early_writes(OrderedData& data, DiskWork& work) {
   early_writes_.emplace_back(data.file().shared_as<RegularFile>(), data.parts_saved_by(position_.transaction, work));
 }
 
 void PendingSync::finish() {
-  volume_.journal().commit(position_);
+  drive_.journal().commit(position_);
   for (const auto& [file, parts] : std::exchange(early_writes_, {})) {
     if (const std::shared_ptr<RegularFile> living = file.lock()) {
       living->ordered_data()->save(parts);

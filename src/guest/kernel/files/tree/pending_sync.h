@@ -9,11 +9,13 @@
 
 namespace simclock::kernel {
 
+class Drive;
+
 // What a sync will save once the disk has done its work: some files' bytes and the journal, as they are when it
 // is made. If it is destroyed unfinished, it saves nothing.
 class PendingSync {
  public:
-  explicit PendingSync(Volume& volume) : volume_(volume) {}
+  explicit PendingSync(Drive& drive) : drive_(drive) {}
   PendingSync(const PendingSync&) = delete;
   ~PendingSync();
 
@@ -25,7 +27,7 @@ class PendingSync {
   void finish();
 
  private:
-  Volume& volume_;
+  Drive& drive_;
   Journal::Position position_;
   std::vector<std::pair<std::shared_ptr<RegularFile>, FileSync>> files_;
   std::vector<std::pair<std::weak_ptr<RegularFile>, OrderedData::Parts>> early_writes_;

@@ -32,8 +32,9 @@ void charge_for_freeing(Volume& volume, uint64_t pages) {
 }
 
 template <class Free>
-void free_pages(Volume& volume, Free free) {
-  const PageCache& cache = volume.disk().cache;
+void free_pages(const Node& file, Free free) {
+  Volume& volume = file.volume();
+  const PageCache& cache = file.drive().disk().cache;
   const uint64_t cached = cache.count();
   const uint64_t dirty = cache.dirty().count();
   free();
@@ -112,7 +113,7 @@ class RegularFile::Mapping final : public machine::Mappable {
   }
   void mark_as_translated() override { file_->is_translated_ |= original() == nullptr; }
   [[nodiscard]] bool is_translated() const override { return file_->is_translated_; }
-  [[nodiscard]] bool is_in_memory() const override { return original() == nullptr && file_->mount() != Mount::kDisk; }
+  [[nodiscard]] bool is_in_memory() const override { return original() == nullptr && !file_->is_on_disk(); }
   [[nodiscard]] bool is_mapped_for_writing() const override { return file_->is_mapped_for_writing(); }
 
   std::shared_ptr<Mappable> for_child() override {
@@ -149,14 +150,14 @@ class RegularFile::Mapping final : public machine::Mappable {
     }
   }
   [[nodiscard]] bool watches_stores() const override {
-    return file_->mount() == Mount::kDisk || file_->memory_pages() != nullptr || mapped_in;
+    return file_->is_on_disk() || file_->memory_pages() != nullptr || mapped_in;
   }
   [[nodiscard]] bool is_ready_for_stores(uint64_t offset, uint64_t length) const override {
-    if (file_->mount() != Mount::kDisk) {
+    if (!file_->is_on_disk()) {
       return is_at_hand(offset, length);
     }
     const Pages pages = file_->pages()->touched_by(offset, length);
-    return stored_to.contains(pages) && file_->volume().disk().open_to_stores.contains(pages);
+    return stored_to.contains(pages) && file_->drive().disk().open_to_stores.contains(pages);
   }
   // When this comes, and for how many bytes, differs after a restore. So nothing that a guest can see may follow from
   // it.
@@ -214,7 +215,7 @@ RegularFile::RegularFile(const NodeInfo& info, ByteView bytes)
       seals(F_SEAL_SEAL),
       contents_(info.volume.scratch(), bytes),
       was_given_(!bytes.empty()),
-      made_in_(was_given_ ? 0 : info.volume.journal().running()) {}
+      made_in_(was_given_ ? 0 : drive().journal().running()) {}
 
 RegularFile::RegularFile(const NodeInfo& info, HostPath original, uint64_t size)
     : Node(info), seals(F_SEAL_SEAL), contents_(info.volume.scratch(), std::move(original), size), was_given_(true) {}
@@ -340,14 +341,14 @@ Status RegularFile::resize(uint64_t size) {
     note_step({UndoLog::Kind::kResize, size, size < old_size ? kLargestSize : size});
     note_zeroing_at(std::min(size, old_size));
   } else if (const uint64_t rest = kLargestSize - size;
-             memory_pages_ || (pages_ && volume().disk().allocated.count_in(pages_->covered_by(size, rest)) > 0)) {
+             memory_pages_ || (pages_ && drive().disk().allocated.count_in(pages_->covered_by(size, rest)) > 0)) {
     // That is how a log gives back the room that it has reserved.
     before_change(size, size);
     discard(size, rest);
     note_step({UndoLog::Kind::kHole, size, kLargestSize});
   }
   mark_modified();
-  if (mount() == Mount::kDisk) {
+  if (is_on_disk()) {
     changing_data().note_size();
   }
   announce(IN_MODIFY);
@@ -375,9 +376,48 @@ Status RegularFile::fill_with_zeros(uint64_t offset, uint64_t length, UndoLog::K
   return {};
 }
 
+FileRanges RegularFile::nonzero_pages(uint64_t offset, uint64_t length) const {
+  FileRanges found;
+  const auto look = [&](uint64_t at, ByteView bytes) {
+    while (!bytes.empty()) {
+      const ByteView part = bytes.first(std::min(bytes.size(), kBlockBytes - at % kBlockBytes));
+      if (!is_all_zeros(part)) {
+        found += bytes_of_pages(Pages::touched_by(at, 1));
+      }
+      at += part.size();
+      bytes = bytes.subspan(part.size());
+    }
+  };
+  contents_.for_each_chunk(look, offset, offset + length);
+  return found & FileRange(offset, offset + length);
+}
+
+void RegularFile::fill_disk(uint64_t size) {
+  pages()->note_data(pages()->touched_by(0, size));
+  contents_.resize(size);
+}
+
+void RegularFile::zero_directly(uint64_t offset, uint64_t length) {
+  pages()->drop_failed(offset, length);
+  pages()->disk().cache.drop(pages()->covered_by(offset, length));
+  for (const FileRange& part : nonzero_pages(offset, length)) {
+    const uint64_t count = part.upper() - part.lower();
+    loans_.end(Pages::touched_by(part.lower(), count));
+    before_change(part.lower(), part.upper());
+    note_age(part.lower(), count);
+    contents_.fill_with_zeros(part.lower(), count);
+    ordered_data_->note_direct_write(part.lower(), count);
+  }
+  watch_stores_again();
+  after_change();
+}
+
 uint64_t RegularFile::room_for(uint64_t offset, uint64_t length) {
   if (const MemoryPages* held = memory_pages()) {
     return held->room_for(offset, length);
+  }
+  if (type() == S_IFBLK) {
+    return std::min(length, size() - std::min(offset, size()));
   }
   return pages() != nullptr ? pages()->room_for(offset, length) : length;
 }
@@ -440,7 +480,7 @@ void RegularFile::before_new_bytes(uint64_t start, uint64_t end) {
 
 void RegularFile::before_change(uint64_t start, uint64_t end) {
   before_new_bytes(start, end);
-  if (mount() == Mount::kDisk) {
+  if (is_on_disk()) {
     note_unsynced();
   }
   if (undo_) {
@@ -450,7 +490,7 @@ void RegularFile::before_change(uint64_t start, uint64_t end) {
 }
 
 void RegularFile::clear_tail_for(uint64_t new_size) {
-  if (new_size > size() && mount() == Mount::kDisk) {
+  if (new_size > size() && is_on_disk()) {
     contents_.clear_tail();
   }
 }
@@ -468,10 +508,10 @@ void RegularFile::note_zeroing_at(uint64_t offset) {
 }
 
 void RegularFile::note_age(uint64_t offset, uint64_t length) {
-  if (mount() == Mount::kDisk) {
+  if (is_on_disk()) {
     ages_.note_change(Pages::touched_by(offset, length), volume().kernel().monotonic());
     losses_.settle(*pages(), pages()->touched_by(offset, length));
-    if (PageSet& failed = volume().disk().failed; failed.count() > 0) [[unlikely]] {
+    if (PageSet& failed = drive().disk().failed; failed.count() > 0) [[unlikely]] {
       failed.remove(pages()->touched_by(offset, length));
     }
   }
@@ -489,9 +529,9 @@ void RegularFile::note_unsynced() {
   ++changes_;
   changing_data();
   if (!is_linked()) {
-    volume().note_unsynced(*this);
+    drive().note_unsynced(*this);
   }
-  if (!volume().may_lose_bytes()) {
+  if (!drive().may_lose_bytes()) {
     undo_.reset();
   } else if (!undo_) {
     undo_ = std::make_unique<UndoLog>(volume().scratch(), size());
@@ -574,7 +614,7 @@ void RegularFile::discard(uint64_t offset, uint64_t length) {
   } else if (FilePages* own = pages()) {
     preserve_room(offset, length);
     losses_.settle(*own, own->covered_by(offset, length));
-    free_pages(volume(), [&] { own->discard(own->covered_by(offset, length)); });
+    free_pages(*this, [&] { own->discard(own->covered_by(offset, length)); });
   }
   if (has_pages_in_memory() && mappings_ > 0) {
     volume().kernel().machine().watch_loads_again();
@@ -585,7 +625,7 @@ void RegularFile::discard(uint64_t offset, uint64_t length) {
 
 void RegularFile::drop_clean_pages(uint64_t offset, uint64_t length) {
   const FilePages& own = *pages();
-  free_pages(volume(), [&] { own.disk().cache.drop_clean(own.covered_by(offset, length)); });
+  free_pages(*this, [&] { own.disk().cache.drop_clean(own.covered_by(offset, length)); });
 }
 
 void RegularFile::note_step(UndoLog::Step step) {
@@ -595,7 +635,7 @@ void RegularFile::note_step(UndoLog::Step step) {
         step.kind == UndoLog::Kind::kReservation ? Pages{} : Pages::touched_by(step.start, step.end - step.start));
   }
   if (undo_) {
-    volume().journal().note_step(*this, undo_->begin(step, contents_));
+    drive().journal().note_step(*this, undo_->begin(step, contents_));
     watch_stores_again();
   }
 }
@@ -609,7 +649,7 @@ void RegularFile::watch_stores_again() {
 void RegularFile::on_gone() {
   charge_for_freeing(volume(), pages_to_free());
   if (pages_) {
-    free_pages(volume(), [&] { pages_->release(); });
+    free_pages(*this, [&] { pages_->release(); });
     note_unsynced();  // So that it hears of a power loss that brings it back.
     ordered_data_->note_gone();
     ages_.forget_all();
@@ -713,17 +753,17 @@ void RegularFile::mark_resident_pages(machine::Mappable& mapping, uint64_t offse
   const MappedReads* reads = reads_of(mapping);
   const MemoryPages* held = memory_pages();
   const auto is_resident = [&](uint64_t at) {
-    if (mount() != Mount::kDisk) {
+    if (!is_on_disk()) {
       return held != nullptr ? held->holds(at, 1) : filled_.contains(Pages::touched_by(at, 1));
     }
     // Programs and libraries never wait, and the cache does not hold the holes that have been read.
-    return reads == nullptr || volume().disk().has_in_memory(pages()->touched_by(at, 1)) ||
-           (reads->has_mapped_in(at, 1) && !volume().disk().with_data.contains(pages()->touched_by(at, 1)));
+    return reads == nullptr || drive().disk().has_in_memory(pages()->touched_by(at, 1)) ||
+           (reads->has_mapped_in(at, 1) && !drive().disk().with_data.contains(pages()->touched_by(at, 1)));
   };
   for (size_t page = 0; page < resident.size(); ++page) {
     resident[page] = is_resident(offset + page * kBlockBytes) ? 1 : 0;
   }
-  if (mount() == Mount::kDisk || resident.empty()) {
+  if (is_on_disk() || resident.empty()) {
     return;
   }
   // Not every store to memory is seen, but a page that holds anything has had one.
@@ -737,8 +777,8 @@ void RegularFile::mark_resident_pages(machine::Mappable& mapping, uint64_t offse
 }
 
 FilePages* RegularFile::pages() {
-  if (!pages_ && mount() == Mount::kDisk) {
-    pages_.emplace(volume().disk(), size());  // Nothing has changed it yet.
+  if (!pages_ && is_on_disk()) {
+    pages_.emplace(drive().disk(), size());  // Nothing has changed it yet.
     keep_loaded();
   }
   return pages_ ? &*pages_ : nullptr;
@@ -746,7 +786,7 @@ FilePages* RegularFile::pages() {
 
 FilePages* RegularFile::pages_to_read() {
   const bool is_made_up = contents_.original() == nullptr;
-  return !pages_ && (is_made_up || (is_installed() && volume().disk().power_losses() == 0)) ? nullptr : pages();
+  return !pages_ && (is_made_up || (is_installed() && drive().disk().power_losses() == 0)) ? nullptr : pages();
 }
 
 bool RegularFile::is_installed() const {
@@ -758,7 +798,7 @@ FileSync RegularFile::begin_sync(uint64_t offset, uint64_t length) {
   const ChangeAges::Mark mark = ages_.begin_sync();
   ordered_data_->note_sync(mark, offset, length);
   // The sync does not cover the next store, so that must be seen.
-  volume().disk().open_to_stores.remove(pages()->touched_by(offset, length));
+  drive().disk().open_to_stores.remove(pages()->touched_by(offset, length));
   watch_stores_again();
   // As on Linux, writing the last page wipes what has been stored past the end.
   if (offset < size() && offset + length >= size()) {

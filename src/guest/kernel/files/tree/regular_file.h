@@ -26,8 +26,8 @@ namespace simclock::kernel {
 
 struct WriteTurn;
 
-// It is on its volume's list while it has changes that are not synced.
-class RegularFile final
+// It is on its drive's list while it has changes that are not synced.
+class RegularFile
     : public Node,
       public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
@@ -42,6 +42,9 @@ class RegularFile final
   // For an offset within the file. Only those of the guest's own making count as holes, never the host's.
   [[nodiscard]] uint64_t next_data(uint64_t offset) const;
   [[nodiscard]] uint64_t next_hole(uint64_t offset) const;
+
+  // The pages that hold anything but zeros, cut to these bytes. It reads all that have been written.
+  [[nodiscard]] FileRanges nonzero_pages(uint64_t offset, uint64_t length) const;
 
   void describe(struct stat& status) const override;
   Result<std::shared_ptr<File>> open(Process& process, int flags) override;
@@ -136,6 +139,12 @@ class RegularFile final
   // False for memory that lies in no mount, such as a memfd.
   bool takes_room = true;
   std::weak_ptr<WriteTurn> write_turn;
+
+ protected:
+  // For a raw device, all of which takes the disk's time to read.
+  void fill_disk(uint64_t size);
+  // As a direct write of zeros would, but at a cost to the host only for these bytes' pages that hold anything else.
+  void zero_directly(uint64_t offset, uint64_t length);
 
  private:
   class Mapping;

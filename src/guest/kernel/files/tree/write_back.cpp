@@ -4,19 +4,20 @@
 
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/files/disk/disk.h"
+#include "guest/kernel/files/tree/drive.h"
 #include "guest/kernel/files/tree/pending_sync.h"
-#include "guest/kernel/files/tree/volume.h"
 
 namespace simclock::kernel {
 
 // A sync keeps the disk's time. The wait before it is scheduled again at every change of settings.
-WriteBack::WriteBack(Volume& volume) : Timer(volume.kernel().timers(), TimeBase::kDisk), volume_(volume) {}
+WriteBack::WriteBack(Drive& drive)
+    : Timer(drive.kernel().timers(), time_of_disk(drive.disk().number())), drive_(drive) {}
 
 WriteBack::~WriteBack() = default;
 
 bool WriteBack::skip_synced_changes() {
-  std::optional<Duration> oldest = volume_.oldest_unsynced_bytes();
-  if (const auto uncommitted = volume_.journal().oldest_change()) {
+  std::optional<Duration> oldest = drive_.oldest_unsynced_bytes();
+  if (const auto uncommitted = drive_.journal().oldest_change()) {
     oldest = std::min(oldest.value_or(Duration::max()), *uncommitted);
   }
   if (oldest && oldest <= oldest_change_) {
@@ -28,7 +29,7 @@ bool WriteBack::skip_synced_changes() {
 
 void WriteBack::note_change() {
   if (!oldest_change_) {
-    oldest_change_ = volume_.kernel().monotonic();
+    oldest_change_ = drive_.kernel().monotonic();
     schedule();
   }
 }
@@ -39,21 +40,21 @@ void WriteBack::schedule() {
   if (sync_ || !oldest_change_) {
     return;
   }
-  const Duration delay = std::max(volume_.disk().settings().writeback, kLeastDelay);
-  set(delay == kForever ? kNever : volume_.kernel().when_clock_reads(CLOCK_MONOTONIC, *oldest_change_ + delay));
+  const Duration delay = std::max(drive_.disk().settings().writeback, kLeastDelay);
+  set(delay == kForever ? kNever : drive_.kernel().when_clock_reads(CLOCK_MONOTONIC, *oldest_change_ + delay));
 }
 
 void WriteBack::on_expiry() {
-  const Instant now = volume_.kernel().now();
+  const Instant now = drive_.kernel().now();
   if (!sync_) {
     if (skip_synced_changes()) {
       return schedule();
     }
     oldest_change_.reset();
     work_ = {};
-    sync_ = volume_.begin_sync_of_all(work_);
+    sync_ = drive_.begin_sync_of_all(work_);
   }
-  if (const Instant next = volume_.disk().advance(work_); next > now) {
+  if (const Instant next = drive_.disk().advance(work_); next > now) {
     return set(next);
   }
   if (work_.failed) {

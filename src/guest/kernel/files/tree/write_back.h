@@ -9,12 +9,12 @@
 namespace simclock::kernel {
 
 class PendingSync;
-class Volume;
+class Drive;
 
 // With the scenario's `writeback`, syncs everything that long after the oldest unsynced change.
 class WriteBack final : private Timer {
  public:
-  explicit WriteBack(Volume& volume);
+  explicit WriteBack(Drive& drive);
   ~WriteBack() override;
 
   void note_change();
@@ -27,7 +27,7 @@ class WriteBack final : private Timer {
   bool skip_synced_changes();
   void on_expiry() override;
 
-  Volume& volume_;
+  Drive& drive_;
   std::optional<Duration> oldest_change_;  // By CLOCK_MONOTONIC, of those since the last sync of ours began.
   std::unique_ptr<PendingSync> sync_;      // While one is under way, with its work.
   DiskWork work_;
