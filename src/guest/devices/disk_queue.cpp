@@ -109,7 +109,8 @@ Instant DiskQueue::transfer(Instant now, uint64_t bytes, std::optional<Place> pl
     transfers_.pop_front();
   }
   const bool is_in_sequence = place && head_ && place->sector == head_->sector;
-  const bool merges = std::exchange(may_merge_, true) && is_in_sequence && place->is_written == head_->is_written;
+  const bool merges = is_in_sequence && place->is_written == head_->is_written && bytes <= room_to_merge_;
+  room_to_merge_ = (merges ? room_to_merge_ : std::max(bytes, kLargestMerged)) - bytes;
   if ((head_ = place)) {
     head_->sector += bytes / kSectorBytes;
   }
@@ -123,7 +124,7 @@ Instant DiskQueue::transfer(Instant now, uint64_t bytes, std::optional<Place> pl
 
 Instant DiskQueue::flush(Instant now) {
   stalls_.pass(now);
-  may_merge_ = false;
+  room_to_merge_ = 0;
   while (!flushes_.empty() && flushes_.front().ends < now) {
     flushes_.pop_front();
   }

@@ -16,10 +16,12 @@ namespace simclock::devices {
 // The device. Requests start in order at `iops` a second, take turns at `bandwidth`, and are answered `latency` later.
 // It flushes once at a time, and one flush serves every sync that was ready when it began.
 // One that goes on where the last ended needs no `seek`. It also merges with that one, and so does not count against
-// `iops`, unless it goes the other way or a flush came between them.
+// `iops`, unless it goes the other way, a flush came between them, or together they would be too large.
 class DiskQueue {
  public:
   static constexpr uint64_t kSectorBytes = 512;
+  // It lets a hard disk of 150 IOPS move 300 MB/s, and still lets a very low `iops` slow a sequence.
+  static constexpr uint64_t kLargestMerged = 2 << 20;
   struct Place {
     uint64_t sector = 0;
     bool is_written = false;
@@ -82,8 +84,8 @@ class DiskQueue {
   guest::FaultDice dice_;
   uint64_t key_of_stalls_;
   StallTimes stalls_;
-  std::optional<Place> head_;  // Just past the last request.
-  bool may_merge_ = false;
+  std::optional<Place> head_;   // Just past the last request.
+  uint64_t room_to_merge_ = 0;  // In bytes.
   Instant next_start_ = Instant::min();
   Instant drained_at_ = Instant::min();
   // They include all that have not been answered.

@@ -122,6 +122,8 @@ void FileSystem::lose_power() {
   layout_->renew_memory_mounts();
 }
 
+void FileSystem::empty_disk(size_t number) { layout_->empty_disk(number); }
+
 void FileSystem::renew_for_container() {
   layout_->renew_memory_mounts();
   const auto found = volume_->root()->entry("etc");

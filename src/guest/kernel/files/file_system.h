@@ -62,6 +62,8 @@ class FileSystem {
 
   // Power loss, once every process is gone: what was not synced is lost.
   void lose_power();
+  // While the power is off. That disk becomes as it was at the start; 0 is the guest's own.
+  void empty_disk(size_t number);
   void renew_for_container();
   // A `corrupt` event. What it hits is noted in the records.
   void corrupt(const scenario::Corruption& corruption);

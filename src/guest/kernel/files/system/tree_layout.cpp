@@ -176,6 +176,11 @@ void put_etc(Volume& volume) {
 }  // namespace
 
 TreeLayout::TreeLayout(Volume& volume) : volume_(volume) {
+  put_own_folders(volume);
+  renew_memory_mounts();
+}
+
+void TreeLayout::put_own_folders(Volume& volume) {
   put_etc(volume);
   put_folder_at<ProcDirectory>(volume, "/proc", {Mount::kProc, 0555});
   put_folder_at<TableDirectory>(volume, "/sys", {Mount::kSys, 0555}, sys_table());
@@ -187,19 +192,43 @@ TreeLayout::TreeLayout(Volume& volume) : volume_(volume) {
   } else if (!volume.root()->entry("tmp")) {
     put_folder_at(volume, "/tmp", {.permissions = kSharedFolder});
   }
+}
+
+void TreeLayout::empty_disk(size_t number) {
+  take_out_mounts();
+  for (std::shared_ptr<Node>& node : mounted_) {
+    if (node->is_on_disk() && disk_number_of(node->mount()) == number) {
+      if (auto* folder = dynamic_cast<StoredDirectory*>(node.get())) {
+        folder->clear();
+      }
+      node = nullptr;
+    }
+  }
+  if (number == 0) {
+    volume_.clear_root();
+    put_own_folders(volume_);
+    are_files_on_disk_ = false;
+  } else {
+    raw_devices_[number - 1] = nullptr;
+  }
   renew_memory_mounts();
 }
 
-void TreeLayout::renew_memory_mounts() {
+// One on a disk may lie in one that is about to be cleared.
+void TreeLayout::take_out_mounts() {
   volume_.second_places.ways = 0;
-  // They are taken out first, since one on the disk may lie in one that is cleared.
   for (size_t index = mounted_.size(); index-- > 0;) {
     const std::shared_ptr<Node>& node = mounted_[index];
-    if (auto* parent = static_cast<StoredDirectory*>(node->parent().get()); parent != nullptr && !node->deleted()) {
+    if (auto* parent = node ? static_cast<StoredDirectory*>(node->parent().get()) : nullptr;
+        parent != nullptr && !node->deleted()) {
       const std::string path = node->path();
       parent->set_entry(path.substr(path.rfind('/') + 1), std::exchange(covered_[index], nullptr));
     }
   }
+}
+
+void TreeLayout::renew_memory_mounts() {
+  take_out_mounts();
   for (const auto& folder : std::exchange(memory_mounts_, {})) {
     folder->clear();
   }

@@ -22,8 +22,12 @@ class TreeLayout {
   [[nodiscard]] const std::vector<std::shared_ptr<Node>>& mounted() const { return mounted_; }
   // /dev, /run and whatever else is in memory become as they were at the start.
   void renew_memory_mounts();
+  // Just after a power loss. That disk becomes as it was at the start.
+  void empty_disk(size_t number);
 
  private:
+  static void put_own_folders(Volume& volume);
+  void take_out_mounts();
   void put_raw_devices(StoredDirectory& folder);
   void put_mounts();
   void join_second_places();

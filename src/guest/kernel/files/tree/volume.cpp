@@ -32,6 +32,11 @@ Volume::Volume(Kernel& kernel)
 
 Volume::~Volume() { root_->clear(); }
 
+void Volume::clear_root() {
+  root_->clear();
+  nodes_with_links_.clear();
+}
+
 uint32_t Volume::user() const { return kernel_.spec().user.uid; }
 
 uint32_t Volume::group() const { return kernel_.spec().user.gid; }

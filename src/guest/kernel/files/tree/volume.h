@@ -44,6 +44,8 @@ class Volume final {
   // The one node for all the names of a file of the image. Null until it is set.
   std::shared_ptr<Node>& node_with_links(uint64_t inode) { return nodes_with_links_[inode]; }
   [[nodiscard]] const auto& nodes_with_links() const { return nodes_with_links_; }
+  // Leaves only the host's tree, or the image.
+  void clear_root();
   bool has_mount_points = false;
   bool has_read_only_mount = false;
   SecondPlaces second_places;
