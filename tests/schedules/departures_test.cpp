@@ -407,7 +407,7 @@ TEST(ChangedHosts, AnAddedOneThatTheClusterFileLeavesOutIsNeitherAwaitedNorUsed)
 }
 
 TEST(Departures, AHostThatIsTakenBackWhileItAsksTheOthersIsDrainedAgain) {
-  for_each_seed(6, [](uint64_t) {
+  for_each_seed(18, [](uint64_t) {
     Schedule schedule(5, 5);
     schedule.guests.intervals = 400;
     schedule.guests.time_for_interval = 500ms;

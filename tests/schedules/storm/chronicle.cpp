@@ -39,6 +39,20 @@ Ledger Chronicle::ledger_on_disks() const {
   return newest_history(votes).value_or(History{}).ledger;
 }
 
+size_t Chronicle::count_former_seats(const Hosts& machines) const {
+  size_t former = 0;
+  for (const HostId machine : machines) {
+    // An empty disk that has not voted yet is known only by its address.
+    const auto seats = std::ranges::count_if(undrained_hosts(last_.charter), [&](const auto& seat) {
+      return hosts_in({seat}).contains(machine) ||
+             (hosts_in({seat}).empty() &&
+              last_.charter.hosts[seat.first].address.host == schedule_.hosts[machine]->name);
+    });
+    former += seats > 1 ? seats - 1 : 0;
+  }
+  return former;
+}
+
 size_t Chronicle::count_racks(const Hosts& hosts) const {
   std::set<std::string> names;
   for (const HostId host : hosts) {

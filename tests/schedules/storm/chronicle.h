@@ -24,6 +24,8 @@ class Chronicle {
   [[nodiscard]] Hosts hosts_in(const Electorate& electorate) const;
   // The one that prevails among those that are synced. Changes of custody show only here.
   [[nodiscard]] Ledger ledger_on_disks() const;
+  // How many more seats those machines have among the undrained hosts than one each.
+  [[nodiscard]] size_t count_former_seats(const Hosts& machines) const;
   [[nodiscard]] size_t count_racks(const Hosts& hosts) const;
   // Whether each file of the newest proposal lies on so many voters.
   [[nodiscard]] bool has_copies(size_t copies) const;

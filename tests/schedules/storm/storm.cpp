@@ -273,11 +273,16 @@ void Storm::keep_going() {
     const uint64_t commits = schedule_.count<Prune>();
     schedule_.run_until([&] { return !command.is_alive() || schedule_.count<Prune>() > commits; });
     await_errands();
-    if (!await_saving()) {
-      judge_failure(command.summary);
-    } else {
+    if (await_saving()) {
       break;
     }
+    // Another history had ended already. The results have been checked as the command returned.
+    if (command.summary.status == "completed") {
+      EXPECT_TRUE(audit_.may_fork && chronicle_.ledger_on_disks().outcome)
+          << "`resume` completes a run that has no end";
+      break;
+    }
+    judge_failure(command.summary);
   }
   halts_ += may_be_halted_ || !is_bearable() ? 1 : 0;
   may_be_halted_ = std::ranges::any_of(running({Verb::kCoordinate}), [this](const Command* command) {
@@ -391,13 +396,14 @@ bool Storm::conclude() {
   mend();
   await_errands();
   guests_.time_for_interval = 4ms;
-  for (int tries = 0; !is_lost_ && !has_failed() && (tries == 0 || !chronicle_.has_end()); ++tries) {
+  const auto has_results = [](const Errand& each) { return each.command.summary.status == "completed"; };
+  const auto has_ended = [&] { return chronicle_.has_end() || std::ranges::any_of(errands_, has_results); };
+  for (int tries = 0; !is_lost_ && !has_failed() && (tries == 0 || !has_ended()); ++tries) {
     keep_going();
   }
   for (Command* command : running({Verb::kCoordinate, Verb::kAttach})) {
     has_failed() ? void() : void(schedule_.finish(*command));
   }
-  const auto has_results = [](const Errand& each) { return each.command.summary.status == "completed"; };
   for (int tries = 0; !is_lost_ && !has_failed() && std::ranges::none_of(errands_, has_results); ++tries) {
     const Summary& summary = schedule_.finish(resume_at(audit_.may_fork ? nullptr : pick_desk()));
     if (summary.detached) {

@@ -157,6 +157,7 @@ class Storm {
   std::map<HostId, const Process*> leaving_;  // Agents that have had SIGTERM.
   std::map<Hosts, Snapshot> snapshots_;       // By the voters of their time, so that brief ones are drawn as often.
   std::set<Machine*> struck_desks_;
+  Hosts moved_;  // To another address, while the run went on.
   HostId last_picked_ = 0;
 
   // Since the run was last whole, with every host a member and every copy made.

@@ -30,8 +30,10 @@ bool Storm::is_bearable() const {
   });
   const bool has_a_copy = troubled_.size() < std::max<size_t>(2, chronicle_.fewest_copies) ||
                           (chronicle_.fewest_racks > 1 && chronicle_.count_racks(troubled_) == 1);
+  // An empty disk at a new address is a new host, and the old one counts as lost until it is drained.
+  const size_t absent = troubled_.size() + chronicle_.count_former_seats(moved_);
   return !audit_.may_fork && chronicle_.deaths_of_workers < 3 &&
-         (troubled_.empty() || (has_a_copy && !may_suspect_any_ && sound.size() > troubled_.size()));
+         (troubled_.empty() || (has_a_copy && !may_suspect_any_ && sound.size() > absent));
 }
 
 void Storm::strike_host() {
@@ -283,6 +285,7 @@ void Storm::move_host() {
     world_.cut_power(other);
     hosts_[host]->name = std::exchange(other.name, new_address_for(other));
   }
+  moved_.insert(host);
   narrate([&] { return fmt::format("host{} moves to {}", host, hosts_[host]->name); });
   stays_at_home_ = false;
   roles_[host] = Role::kInDoubt;
