@@ -201,6 +201,34 @@ TEST(Coordinators, AResumeIsNotOutbidByTheOneWhoseWorkersItsElectionStops) {
   });
 }
 
+TEST(Coordinators, AResumeTriesAgainIfTheOneThatItReplacesOutbidsIt) {
+  for_each_seed(6, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.gate = records::start_of(2);
+    Command& first = schedule.run();
+    schedule.run_for(1s);
+    // The second is slow to propose, and the first hears only that its connections break.
+    const uint32_t firsts_id = schedule.ledger().version.epoch.coordinator;
+    Command& second = schedule.resume();
+    uint64_t promises = 0;
+    schedule.delay_of = [&](const Notice& notice) {
+      return std::holds_alternative<Outbid>(notice.body) && promises < schedule.hosts.size() ? 50ms : 0ms;
+    };
+    schedule.on_notice = [&](const Notice& notice) {
+      if (std::holds_alternative<Promised>(notice.body) && notice.epoch.coordinator != firsts_id &&
+          ++promises == schedule.hosts.size()) {
+        second.process->paused_until = schedule.world.scheduler.now + 900ms;
+      }
+    };
+    schedule.run_for(5s);
+    schedule.guests.gate = kNever;
+    schedule.expect_completed(second);
+    EXPECT_THAT(first.summary.reason, testing::HasSubstr("another coordinator"));
+    schedule.on_notice = [](const Notice&) {};
+    schedule.delay_of = [](const Notice&) { return 0s; };
+  });
+}
+
 TEST(Coordinators, AResumeWaitsForADiskThatItNeedsAndThatStallsAsItJoins) {
   for_each_seed(2, [](uint64_t) {
     Schedule schedule(2, 2);

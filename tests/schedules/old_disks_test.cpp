@@ -1,5 +1,6 @@
 // Disks that are restored from snapshots, and the second histories that they can begin.
 
+#include "cluster/detached/detaching.h"
 #include "schedules/operating.h"
 
 namespace simclock::schedules {
@@ -43,7 +44,13 @@ Instant restore_host0_behind_a_cut(Schedule& schedule, bool was_drained, bool ha
   schedule.start_agent(0);
   if (was_drained) {
     schedule.run_for(200ms);
-    Command& resumed = resume_detached(schedule);
+    // Its folder is as old as the snapshot.
+    const Summary as_it_was{.run = kRun, .epoch = Audit::vote_of(*schedule.hosts[0]).version().epoch.number};
+    Command& resumed = schedule.start_command(nullptr, [=](const Invocation& invocation) {
+      std::filesystem::create_directories(invocation.results);
+      ResultsFolder(invocation.results).write(as_it_was);
+      return detach_run(invocation, [](const Invocation& given) { return resume_run(given, {.run = kRun}); });
+    });
     for (const HostId other : {1, 2}) {
       schedule.cut(resumed.machine, *schedule.hosts[other]);
     }
@@ -104,6 +111,12 @@ TEST(OldDisks, OneFromWhenTheRunHadTwoHostsStartsNothingByItself) {
     schedule.start_agent(0);
     schedule.run_for(1s);
     EXPECT_THAT(schedule.finish(attach(schedule)).reason, HasSubstr("its disk may be an old one"));
+    EXPECT_THAT(schedule.finish(schedule.resume()).reason, HasSubstr("does not show that its disk is up to date"));
+    EXPECT_THAT(schedule.finish(resume_detached(schedule)).reason, HasSubstr("its disk is up to date"));
+    // What `collect` takes from that disk is no second witness.
+    Command& collected = schedule.collect();
+    schedule.finish(collected);
+    EXPECT_THAT(schedule.finish(schedule.resume(&collected.machine)).reason, HasSubstr("its disk is up to date"));
     EXPECT_EQ(schedule.count<Prepare>(), elections);
     schedule.guests.gate = kNever;
     schedule.cluster_file = cluster_file_of({0, 2, 3});
@@ -127,10 +140,34 @@ TEST(OldDisks, OneOfTwoBreaksTheTieOnceItHasCaughtUpOrIfItsUserSaysSo) {
     }
     schedule.wipe(1);
     schedule.heal();
-    if (!catches_up) {
-      ASSERT_TRUE(schedule.finish(resume_detached(schedule)).detached);
+    if (catches_up) {
+      return schedule.expect_saved_to_the_end(attach(schedule));
     }
-    schedule.expect_saved_to_the_end(attach(schedule));
+    EXPECT_THAT(schedule.finish(resume_detached(schedule)).reason, HasSubstr("--as-new-run"));
+    schedule.audit.follows_hosts = false;
+    schedule.audit.may_fork = true;
+    schedule.chance_of_a_trial = 0;
+    schedule.expect_saved_to_the_end(schedule.start_command(nullptr, [](const Invocation& invocation) {
+      return resume_run(invocation, {.run = kRun, .as_new_run = true});
+    }));
+  });
+}
+
+TEST(OldDisks, OneOfTwoResumesIfItsAgentOrTheFolderVouchesForIt) {
+  for_each_seed(4, [](uint64_t seed) {
+    const bool restarts = seed % 2 == 0;
+    Schedule schedule(2, 2);
+    make_long(schedule);
+    Command& run = schedule.run();
+    await_saving(schedule, 2);
+    schedule.world.kill(*run.process);
+    schedule.kill_agent(1);
+    if (restarts) {
+      schedule.crash(0);
+      schedule.start_agent(0);
+      schedule.run_for(1s);
+    }
+    schedule.expect_completed(schedule.resume(restarts ? &run.machine : nullptr));
   });
 }
 

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "cluster/detached/host_change.h"
+#include "cluster/protocol/lineage.h"
 #include "schedules/operating.h"
 
 namespace simclock::schedules {
@@ -279,6 +280,44 @@ TEST(Saving, CollectCountsNoProofThatOnlyOneHostGotBeforeTheOtherWasStopped) {
     EXPECT_GE(schedule.finish(schedule.collect()).saved_until_ns, saved);
     schedule.on_order = [](const Order&) {};
   });
+}
+
+// All lose power while the ledger that proves a commit is on its way, and one host after another stays away.
+TEST(Saving, WhatCollectCallsSavedOutlastsAnyOneHost) {
+  Tally uneven;
+  for_each_seed(40, [&](uint64_t seed) {
+    Schedule schedule(3, 3 + seed % 2);
+    schedule.guests.intervals = 100;
+    schedule.guests.time_for_interval = 500ms;
+    schedule.guests.repeat = seed % 4 != 0;
+    schedule.settings.checkpoint_every = 1s;
+    schedule.run();
+    await_saving(schedule, schedule.hosts.size());
+    for (Machine* host : schedule.hosts) {
+      host->disk.added_sync_time = schedule.up_to(100ms);
+    }
+    const auto proven_by = [](Machine* host) { return proven_part_of(Audit::vote_of(*host).ledger()).saved_until; };
+    const auto count_proofs = [&] {
+      return std::ranges::count(schedule.hosts, proven_by(std::ranges::max(schedule.hosts, {}, proven_by)), proven_by);
+    };
+    ASSERT_TRUE(schedule.run_until([&] { return count_proofs() == 1 + static_cast<int64_t>(seed / 2 % 2); }));
+    schedule.cut_all_power();
+    uneven += count_proofs() < std::ssize(schedule.hosts) ? 1 : 0;
+    int64_t saved = 0;
+    for (HostId turn = 0, first = schedule.any_host(); turn <= schedule.hosts.size(); ++turn) {
+      schedule.heal();
+      schedule.world.cut_power(*schedule.hosts[(first + turn) % schedule.hosts.size()]);
+      const Summary& summary = schedule.finish(schedule.collect());
+      EXPECT_EQ(summary.status, "interrupted") << summary.reason;
+      EXPECT_GE(summary.saved_until_ns, saved);
+      saved = summary.saved_until_ns;
+    }
+    schedule.heal();
+    EXPECT_GE(schedule.finish(schedule.collect()).saved_until_ns, saved);
+    schedule.guests.time_for_interval = 4ms;
+    schedule.expect_saved_to_the_end(schedule.resume());
+  });
+  uneven.expect_at_least(30);
 }
 
 TEST(Saving, TheSummaryCountsNoCopyOnAHostThatIsBackWithAnEmptyDisk) {

@@ -286,6 +286,9 @@ Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry&
   if (inquiry.run_is_replaced) {
     run.release();
   }
+  if (inquiry.proof) {
+    run.keep_proof(*inquiry.proof);
+  }
   run.describe(facts);
   if (!facts.vote.accepted) {
     const VoteFile on_disk(folder);
@@ -368,7 +371,7 @@ std::shared_ptr<HostedRun> Agent::find_run(const std::string& id) {
   std::erase_if(runs_, [](const auto& run) { return run.second.expired(); });
   std::shared_ptr<HostedRun> run = runs_[id].lock();
   if (!run) {
-    runs_[id] = run = std::make_shared<HostedRun>(run_folder(data_folder_, id));
+    runs_[id] = run = std::make_shared<HostedRun>(run_folder(data_folder_, id), last_accepted_[id]);
   }
   return run;
 }

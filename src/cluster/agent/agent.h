@@ -84,6 +84,7 @@ class Agent {
   std::atomic<bool> is_draining_ = false;
   std::mutex mutex_;
   std::map<std::string, std::weak_ptr<HostedRun>> runs_;
+  std::map<std::string, Version> last_accepted_;  // By run. Each is guarded by its HostedRun.
 };
 
 }  // namespace simclock::cluster

@@ -10,6 +10,7 @@
 #include "base/secrets.h"
 #include "cluster/agent/machine.h"
 #include "cluster/protocol/leader.h"
+#include "cluster/protocol/lineage.h"
 #include "cluster/store/logged_ledger.h"
 #include "cluster/store/parity.h"
 
@@ -66,7 +67,8 @@ Copier& HostedRun::Work::copier_for(Obtain::Purpose purpose) {
                                                : bulk_copier;
 }
 
-HostedRun::HostedRun(const fs::path& folder) : store_(folder), vote_file_(folder) {}
+HostedRun::HostedRun(const fs::path& folder, Version& last_accepted)
+    : store_(folder), vote_file_(folder), last_accepted_(last_accepted) {}
 
 void HostedRun::describe(Facts& facts) {
   if (std::unique_lock lock(mutex_); !work_) {
@@ -82,6 +84,14 @@ void HostedRun::describe(Facts& facts) {
   const std::scoped_lock lock(mutex_);
   facts.host = vote_file_.host();
   facts.is_at_work = work_ != nullptr;
+  facts.may_be_old = vote_file_.vote().version() != last_accepted_;
+}
+
+void HostedRun::keep_proof(const Proof& proof) {
+  const std::scoped_lock lock(mutex_);
+  if (descends_from(vote_file_.vote().ledger(), proof.commit) && !is_of_other_build(store_.folder())) {
+    vote_file_.confirm(proof.commit, proof.saved_until);
+  }
 }
 
 void HostedRun::remove_checkpoints() {
@@ -135,6 +145,7 @@ Seat HostedRun::seat() {
     vote_file_.void_if_tampered();
   }
   Seat seat{vote_file_.host(), outline_of(vote_file_.vote()), vote_file_.is_released(), work_ != nullptr};
+  seat.may_be_old = seat.vote.version() != last_accepted_;
   lock = std::unique_lock(callers_mutex_);
   seat.serves_command = serves_command();
   return seat;
@@ -165,6 +176,7 @@ Vote HostedRun::cast(const Ballot& ballot) {
   }
   const DiskWait waiting(store_.folder());
   vote_file_.save(*host, vote);
+  last_accepted_ = ballot.history ? vote.version() : last_accepted_;
   // They have been outbid, and their machines may be gone without a word.
   if (const std::scoped_lock callers_lock(callers_mutex_); !ballot.is_by_caretaker) {
     commands_.clear();
@@ -322,6 +334,7 @@ void HostedRun::commit(Work& work, const Commit& order) {
   const Ledger whole = vote.accepted->ledger;  // NOLINT(bugprone-unchecked-optional-access)
   store_.look_over_logs(whole);
   save(work.assignment, std::move(vote));
+  last_accepted_ = whole.version;
   if (order.ledger.witnesses.contains(work.assignment.session->host) && !survivors_.empty()) {
     survivors_.clear();
     remove_unused_scratch();

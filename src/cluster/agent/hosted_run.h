@@ -15,7 +15,8 @@ namespace simclock::cluster {
 // promised. Any thread may call it.
 class HostedRun {
  public:
-  explicit HostedRun(const std::filesystem::path& folder);
+  // It keeps `last_accepted` up to date, which must last as long as the agent.
+  HostedRun(const std::filesystem::path& folder, Version& last_accepted);
 
   // Fills in what this host has of the run.
   void describe(Facts& facts);
@@ -25,6 +26,8 @@ class HostedRun {
   [[nodiscard]] Seat seat();
   // Does nothing on a host that has never voted.
   Vote cast(const Ballot& ballot);
+  // Returns once it is on disk, if it concerns this host's ledger.
+  void keep_proof(const Proof& proof);
   // Of a run that ended while this host was left out. The manifest stays, as part of the vote.
   void remove_checkpoints();
   // All of the run, unless this host has a ledger of it that shows anything or follows another epoch.
@@ -88,6 +91,7 @@ class HostedRun {
   std::mutex mutex_;
   FileStore store_;
   VoteFile vote_file_;
+  Version& last_accepted_;
   // The folder of the run that this one goes on from, until this one's first commit releases the host from that.
   std::filesystem::path replaced_run_;
   std::optional<uint64_t> joined_folder_;   // Its inode, at the last join.

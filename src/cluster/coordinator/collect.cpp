@@ -210,6 +210,9 @@ std::optional<Shown> gather_so_far(const fs::path& results, const AddressBook& h
   if (ledger.outcome || finding) {
     return std::nullopt;
   }
+  if (!spread_proof(ledger, site.address_book(), contacts)) {
+    return std::nullopt;
+  }
   LogSources log_sources(answering_hosts(contacts), 0s);
   gatherer.catch_up(ledger, site.address_book(), log_sources, stop);
   const Shown shown = gatherer.publish(ledger);
@@ -278,6 +281,7 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
       throw std::runtime_error(finding);
     }
   }
+  const bool is_proven_twice = spread_proof(ledger, site.address_book(), contacts);
   summary.build = build_text(setup.build);
   keep_setup(folder, encode_setup(setup));  // Before the folder's last sync.
   std::optional<std::string> failure = gather_saved(gatherer, ledger, site, contacts, setup.scenario, summary);
@@ -308,6 +312,12 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   describe_copies(summary, ledger, survey ? std::optional(survey->count) : std::nullopt);
   if (survey && survey->shortage) {
     add_warning(summary, *survey->shortage);
+  }
+  if (!is_proven_twice && summary.saved_until_ns > before.saved_until_ns) {
+    describe_lack_of_copies(summary);
+    add_warning(
+        summary,
+        "only one host that answers can prove the last of these records saved; collect again once another is back");
   }
   if (!failure && (is_last_ledger_lost || log_of_other_history)) {
     const std::string loss = log_of_other_history ? "the run has two histories, and of the other, " +

@@ -212,7 +212,7 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
     }
   }
   try {
-    const Remains remains{setup.setup, as_found, surveyed, gatherer};
+    const Remains remains{setup.setup, as_found, surveyed, gatherer, resumption.is_by_deputy};
     beginning.recalled = recall_clerks_history(remains);
     beginning.seed = choose_seed(remains, beginning.recalled, resumption.as_new_run, summary);
   } catch (const CannotResume&) {

@@ -3,9 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 
 #include "base/parallel.h"
+#include "cluster/coordinator/site.h"
+#include "cluster/protocol/lineage.h"
 #include "cluster/transport/wire.h"
 
 namespace simclock::cluster {
@@ -74,6 +77,31 @@ std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup
   }
   count(kSetupFile, "the run's setup");
   return survey;
+}
+
+bool spread_proof(const Ledger& saved, const AddressBook& address_book, const std::vector<Contact>& contacts) {
+  const std::optional<Proof> proof = proof_in(saved);
+  if (!proof) {
+    return true;
+  }
+  const std::map<HostId, Vote> votes = testimonies_of(contacts);
+  std::vector<HostId> laggards;
+  std::atomic<size_t> proofs = 0;
+  for (const auto& [host, vote] : votes) {
+    proofs += has_proof(vote, saved) ? 1 : 0;
+    if (lacks_proof(vote, saved)) {
+      laggards.push_back(host);
+    }
+  }
+  in_parallel(laggards.size(), laggards.size(), [&](size_t item, size_t) {
+    try {
+      const auto channel = address_book.call(laggards[item], Inquiry{.proof = proof}, {});
+      proofs += has_proof(hear<Facts>(*channel, {address_book.host_timeout}).vote, saved) ? 1 : 0;
+    } catch (const NetworkError&) {
+      return;  // The others may do.
+    }
+  });
+  return proofs > 1 || saved.saved_until <= saved.announceable_until;
 }
 
 bool any_host_gives(const StoredFile& log, const AddressBook& address_book, const std::vector<Contact>& contacts) {

@@ -21,6 +21,10 @@ struct CopySurvey {
 std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup, const AddressBook& address_book,
                                         const std::vector<Contact>& contacts);
 
+// Has each host that lacks it keep the proof that the ledger is saved, so that the claim outlasts the host that gave
+// it. Returns false if that claim still rests on a single host.
+bool spread_proof(const Ledger& saved, const AddressBook& address_book, const std::vector<Contact>& contacts);
+
 // Whether any of them can give the whole log, mended if need be.
 bool any_host_gives(const StoredFile& log, const AddressBook& address_book, const std::vector<Contact>& contacts);
 

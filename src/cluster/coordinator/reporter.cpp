@@ -275,7 +275,7 @@ void Reporter::tick(const Leader& leader) {
   }
   // Nothing is shown during a repair.
   summary_is_stale_ |= summary_.copies > std::max(leader.count_copies().value_or(CopyCount{}).hosts, 1U);
-  if ((summary_is_stale_ || line.epoch != summary_.epoch) && is_ready(summary_written_)) {
+  if ((summary_is_stale_ || (line.epoch > 0 && line.epoch != summary_.epoch)) && is_ready(summary_written_)) {
     refresh_summary(leader);
     write_summary_in_background();
   }
@@ -303,7 +303,8 @@ void Reporter::write_summary_in_background() {
 }
 
 void Reporter::refresh_summary(const Leader& leader) {
-  summary_.epoch = leader.epoch().number;
+  // One that has called no election leaves what the folder knew.
+  summary_.epoch = leader.epoch().number > 0 ? leader.epoch().number : summary_.epoch;
   summary_.messages_between_hosts = earlier_messages_ + board_.messages_between_hosts();
   // Only a count takes back a lack, also one that an earlier command found.
   if (const auto count = leader.count_copies(); count ? count->hosts < 2 : summary_.copies == 1) {

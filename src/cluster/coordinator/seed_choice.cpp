@@ -56,6 +56,26 @@ bool lack_copies(const std::vector<Contact>& contacts, const Ledger& ledger) {
   return holdings.count_copies(ledger, std::identity{}).value_or(CopyCount{}).hosts < 2;
 }
 
+// A snapshot from when the run had two hosts looks just like the survivor of those two. Its agent tells them apart if
+// that has run since its last ledger, and so does a results folder whose coordinator saw that epoch and no more saved.
+void require_second_witness(const Remains& remains, const Ledger& ledger, const Summary& summary) {
+  const bool folder_agrees = summary.epoch >= last_proven_commit(ledger).value_or(ledger.version).epoch.number &&
+                             !find_forgotten_records(ledger, summary);
+  if (folder_agrees || !rests_on_one_of_two(ledger, votes_of(remains.contacts))) {
+    return;
+  }
+  for (const auto& [seat, host] : seat_voters(undrained_hosts(ledger.charter), voters_of(votes_of(remains.contacts)))) {
+    if (remains.contacts[host].facts.may_be_old) {
+      throw CannotResume(
+          "no majority: " + host_name(host) +
+              " is the only one of the run's two hosts that answers with its data. It has restarted, and this folder "
+              "does not show that its disk is up to date. List the run's other hosts in the cluster file, or go on "
+              "from this disk with `resume --as-new-run`",
+          Remedy::kMoreHosts);
+    }
+  }
+}
+
 // Says which log neither a host nor the folder has, if any.
 std::optional<std::string> find_lost_log(const Remains& remains, const Ledger& ledger) {
   const std::vector<StoredFile> logs = ledger.logs();
@@ -183,6 +203,9 @@ std::optional<History> choose_seed(const Remains& remains, const std::optional<H
   }
   if (!as_new_run && lacking_quorum(chosen.ledger, votes)) {
     return std::nullopt;  // The leader says which hosts are missing.
+  }
+  if (!as_new_run && !remains.is_by_deputy) {
+    require_second_witness(remains, chosen.ledger, summary);
   }
   if (const auto conflict = remains.gatherer.conflict_with(chosen.ledger)) {
     describe_lack_of_copies(summary);

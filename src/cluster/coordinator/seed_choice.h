@@ -14,6 +14,7 @@ struct Remains {
   const AddressBook& address_book;
   const std::vector<Contact>& contacts;
   RecordGatherer& gatherer;
+  bool is_by_deputy = false;  // Its caretaker has weighed the hosts' word already.
 };
 
 // If no clerk's vote is left: the last epoch's newest ledger in their logs and lost votes, or in the results folder.

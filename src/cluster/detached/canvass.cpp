@@ -48,15 +48,7 @@ bool Canvass::has_quorum(Candidate candidate) const {
   return !ledger_.electorates.empty() && !lacking_quorum(ledger_, votes_, candidate);
 }
 
-bool Canvass::rests_on_one_of_two() const {
-  const Electorate all = undrained_hosts(ledger_.charter);
-  // One that had left would have been taken back if the run had gone on, and would then have a later ledger.
-  const auto is_back = [this](const ListedHost& host) {
-    return host.has_left && host.disk && position_of_disk(*host.disk);
-  };
-  return all.size() == 2 && has_quorum() && std::ranges::none_of(ledger_.charter.hosts, is_back) &&
-         seat_voters(all, voters_of(votes_)).size() == 1;
-}
+bool Canvass::rests_on_one_of_two() const { return cluster::rests_on_one_of_two(ledger_, votes_); }
 
 bool Canvass::has_quorum_where(const std::function<bool(const Ledger&)>& holds) const {
   Electorate voters;

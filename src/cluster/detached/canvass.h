@@ -27,7 +27,6 @@ class Canvass {
   // The one that prevails. It is empty if no host has any.
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
   [[nodiscard]] bool has_quorum(Candidate candidate = Candidate::kNewcomer) const;
-  // Whether the quorum is one disk that breaks a tie. Nothing then shows whether that has been rolled back.
   [[nodiscard]] bool rests_on_one_of_two() const;
   // Whether every later coordinator is bound to find that ledger's custody, and that it releases the disk.
   [[nodiscard]] bool is_custody_settled() const;

@@ -53,11 +53,10 @@ CustodyChange unless_deposed(uint32_t coordinator, std::function<Custody(const C
 
 }  // namespace
 
-Caretaker::Caretaker(Agent& agent, std::string run, Setbacks setbacks, std::optional<Version> found)
+Caretaker::Caretaker(Agent& agent, std::string run, Setbacks setbacks)
     : agent_(agent),
       run_(std::move(run)),
       deputys_folder_(run_folder(agent.data_folder(), run_) / kDeputysFolder),
-      found_on_disk_(found),
       setbacks_(std::move(setbacks)),
       hosts_{agent.key(), run_} {}
 
@@ -97,7 +96,6 @@ CaretakerNews Caretaker::answer(const CaretakerCall& call) {
   CaretakerNews news{.hears_coordinator = coordinator_ && WallClock::now() < heard_at_ + timeout / 2,
                      .can_stand = has_quorum_ && (deputy_ || (is_on_duty() && WallClock::now() >= stands_from_)),
                      .is_draining = agent_.is_draining(),
-                     .may_be_old = seat_.vote.version() == found_on_disk_,
                      .setbacks = setbacks_};
   if (deputy_ && !deputy_->hangs()) {
     news.coordinates = true;
@@ -165,7 +163,7 @@ Canvass Caretaker::ask_all(const std::stop_token& stop) {
     stands_from_ = std::min(stands_from_, asked_at_ + kRestAfterWaiting);
   }
   // The disk may be a snapshot, of a run that has since grown or been stopped.
-  const bool may_be_old = seat_.vote.version() == found_on_disk_ && found.rests_on_one_of_two();
+  const bool may_be_old = seat_.may_be_old && found.rests_on_one_of_two();
   // One that does not find itself would never see that the others have chosen it.
   has_quorum_ = (deputy_ ? found.has_quorum(Candidate::kIncumbent) : own && found.has_quorum()) && !may_be_old;
   const Ledger& newest = found.ledger();
@@ -345,7 +343,7 @@ void Caretaker::commit_verdict(const Canvass& found, const std::stop_token& stop
 Caretakers::Caretakers(Agent& agent) : agent_(agent) {
   agent.appoint(*this);
   for (const std::string& run : agent.stored_runs()) {
-    look_at_seat(run, Source::kDisk);
+    look_at_seat(run);
   }
 }
 
@@ -355,7 +353,7 @@ bool Caretakers::coordinates(const std::string& run) {
   return found != by_run_.end() && found->second.coordinates();
 }
 
-Caretaker* Caretakers::inform(const std::string& run, const Seat& seat, Source source) {
+Caretaker* Caretakers::inform(const std::string& run, const Seat& seat) {
   std::unique_lock lock(mutex_);
   Setbacks setbacks;
   if (!by_run_.contains(run)) {
@@ -370,22 +368,21 @@ Caretaker* Caretakers::inform(const std::string& run, const Seat& seat, Source s
     setbacks = noted_setbacks(folder);
     lock.lock();
   }
-  const auto found = source == Source::kDisk ? std::optional(seat.vote.version()) : std::nullopt;
-  Caretaker& caretaker = by_run_.try_emplace(run, agent_, run, std::move(setbacks), found).first->second;
+  Caretaker& caretaker = by_run_.try_emplace(run, agent_, run, std::move(setbacks)).first->second;
   lock.unlock();
   caretaker.note(seat);
   return &caretaker;
 }
 
-void Caretakers::look_at_seat(const std::string& run, Source source) try {
-  inform(run, agent_.seat_in(run), source);
+void Caretakers::look_at_seat(const std::string& run) try {
+  inform(run, agent_.seat_in(run));
 } catch (const std::exception& error) {
   agent_.log(fmt::format("cannot look after run {}: {}", run, error.what()));
 }
 
 CaretakerNews Caretakers::answer(const std::string& run, const CaretakerCall& call) {
   Seat seat = agent_.seat_in(run);
-  Caretaker* caretaker = inform(run, seat, Source::kDisk);
+  Caretaker* caretaker = inform(run, seat);
   CaretakerNews news = caretaker != nullptr ? caretaker->answer(call) : CaretakerNews{};
   if (caretaker == nullptr && seat.vote.ledger().custody.is_with_hosts()) {
     news.setbacks = {.version = seat.vote.version(), .reason = kOtherBuild};

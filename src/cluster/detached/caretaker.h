@@ -14,8 +14,7 @@ namespace simclock::cluster {
 // One host's watch over a run that has been left to its hosts: it sees to it that one of them coordinates.
 class Caretaker {
  public:
-  // `found` is the version of the host's ledger, unless a coordinator has just given it that.
-  Caretaker(Agent& agent, std::string run, Setbacks setbacks, std::optional<Version> found);
+  Caretaker(Agent& agent, std::string run, Setbacks setbacks);
 
   // Any thread may call these three. The first begins the watch, if the host's ledger calls for one.
   void note(const Seat& seat);
@@ -47,7 +46,6 @@ class Caretaker {
   Agent& agent_;
   std::string run_;
   std::filesystem::path deputys_folder_;
-  std::optional<Version> found_on_disk_;
   mutable std::mutex mutex_;  // Never held while waiting for a disk or a host.
   Seat seat_;
   std::optional<Version> rests_at_;  // This host's ledger, when others showed that there is nothing for it to do.
@@ -81,13 +79,11 @@ class Caretakers final : private Agent::Steward {
   bool coordinates(const std::string& run);
 
  private:
-  enum class Source : uint8_t { kDisk, kCoordinator };
-
   CaretakerNews answer(const std::string& run, const CaretakerCall& call) override;
-  void on_new_seat(const std::string& run) override { look_at_seat(run, Source::kCoordinator); }
-  void look_at_seat(const std::string& run, Source source);
+  void on_new_seat(const std::string& run) override { look_at_seat(run); }
+  void look_at_seat(const std::string& run);
   // Null if the run has never been this host's to look after, or is of another build.
-  Caretaker* inform(const std::string& run, const Seat& seat, Source source);
+  Caretaker* inform(const std::string& run, const Seat& seat);
 
   Agent& agent_;
   std::mutex mutex_;

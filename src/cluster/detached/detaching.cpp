@@ -249,7 +249,7 @@ bool stop_run(const std::filesystem::path& cluster_file, const std::string& run,
   const Canvass& found = onlooker.found();
   // The run would go on with the hosts that it has had since that snapshot.
   const auto has_quorum = [&] {
-    const auto may_be_old = [](const auto& each) { return each.second.may_be_old; };
+    const auto may_be_old = [](const auto& each) { return each.second.seat.may_be_old; };
     return onlooker.has_quorum() && !(found.rests_on_one_of_two() && std::ranges::any_of(found.answers(), may_be_old));
   };
   if (!has_quorum() && !(onlooker.is_over() && found.ledger().outcome)) {

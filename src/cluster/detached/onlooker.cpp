@@ -116,7 +116,7 @@ std::string Onlooker::describe_standstill() const {
   if (found_.rests_on_one_of_two() && !found_.hindrance()) {
     return fmt::format(
         "only one of the two hosts of run {} answers with its data, and that has restarted, so its disk may be an old "
-        "one. If it is not, `simclock resume` goes on from it",
+        "one. If it is not, `simclock resume --as-new-run` goes on from it",
         hosts().run);
   }
   if (has_quorum()) {

@@ -46,6 +46,9 @@ class Election {
 std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<HostId, Vote>& votes,
                                           Candidate candidate = Candidate::kNewcomer);
 
+// Whether the quorum is one disk that breaks a tie. No other host then shows whether that has been rolled back.
+bool rests_on_one_of_two(const Ledger& ledger, const std::map<HostId, Vote>& votes);
+
 inline constexpr const char* kLastLedger = "the last ledger that was committed";
 
 // A copy that counted is no more.

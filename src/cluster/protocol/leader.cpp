@@ -57,7 +57,7 @@ bool Leader::meet(HostId host, const Vote& vote, const Ledger& own) {
   const bool is_ahead = saved_apart && *saved_apart > proven_part_of(own).shown_until;
   // A deputy leaves the other history to its successor. A command's folder has this one, so it records the rest again.
   if (policy_.is_deputy ? is_outdone || is_ahead : is_outdone && !is_of_other_history(vote, own)) {
-    end(kSuperseded);
+    give_way_to(vote.version().epoch);
   } else if (is_ahead && !verdict_) {
     roster_.of(host).refusal = "it has saved more of another history, and stays out until the run has come as far";
     roster_.disconnect(host, true, now_);
@@ -69,6 +69,13 @@ bool Leader::meet(HostId host, const Vote& vote, const Ledger& own) {
     io_.drop(host, roster_.of(host).refusal, kRestWhileKeptOut);
   }
   return !verdict_ && !is_ahead;
+}
+
+// The coordinator that a user's command has come to replace may take that for a fault, and call elections of its own.
+void Leader::give_way_to(Epoch rival) {
+  const bool tries_again = policy_.surveyed && policy_.surveyed->first.epoch.coordinator == rival.coordinator &&
+                           !policy_.is_deputy && !adopts_ && reading_ == Reading::kNotAsked;
+  end(tries_again ? Verdict{Verdict::Kind::kOutdated, kSuperseded.reason, Remedy::kSuccessor} : kSuperseded);
 }
 
 // If the run goes on, the other history's hosts set it aside, and become members.
@@ -201,7 +208,7 @@ void Leader::on_notice(HostId host, const Notice& notice) {
     }
   } else if (std::holds_alternative<Outbid>(notice.body)) {
     if (notice.epoch > epoch_ && (election_ || (driver_ && driver_->depends_on(host)))) {
-      end(kSuperseded);
+      give_way_to(notice.epoch);
     } else if (notice.epoch > epoch_ && driver_) {
       // A mere promise to a rival keeps the host out of this epoch, but not out of the next.
       highest_epoch_ = std::max(highest_epoch_, notice.epoch.number);

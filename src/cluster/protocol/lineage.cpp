@@ -13,12 +13,6 @@ std::vector<Version> lineage_of(const Ledger& ledger) {
   return versions;
 }
 
-bool descends_from(const Ledger& ledger, const Version& commit) {
-  return std::ranges::any_of(lineage_of(ledger), [&](const Version& version) {
-    return version.epoch == commit.epoch && version.sequence >= commit.sequence;
-  });
-}
-
 // What both histories have recorded before this is the same, in the same logs.
 Instant parting_instant(const Ledger& one, const Ledger& other) {
   Instant parting = kNever;
@@ -35,7 +29,49 @@ Instant parting_instant(const Ledger& one, const Ledger& other) {
   return parting;
 }
 
+// The ledger, knowing of the commit that the vote's host has been told of.
+Ledger with_confirmation(Ledger ledger, const Vote& vote) {
+  if (!ledger.last_commit || vote.confirmed <= *ledger.last_commit || !descends_from(ledger, vote.confirmed)) {
+    return ledger;
+  }
+  ledger.last_commit = vote.confirmed;
+  if (Standing& committed = ledger.committed; vote.confirmed == ledger.version) {
+    committed = ledger.standing();
+  } else {
+    committed.saved_until = std::max(committed.saved_until, std::min(vote.confirmed_until, ledger.saved_until));
+    committed.shown_until = std::max(committed.shown_until, committed.saved_until);
+  }
+  return ledger;
+}
+
+// That which as many voters have reached as keep a copy, if all of them answer. Otherwise an earlier command may have
+// gone by a voter that is silent now, so it is the newest.
+Ledger ledger_to_go_by(const Ledger& newest, const std::map<HostId, Vote>& votes) {
+  std::vector<Ledger> held;
+  for (const auto& [seat, voter] : seat_voters(newest.electorates.back(), voters_of(votes))) {
+    held.push_back(votes.at(voter).ledger());
+  }
+  if (held.size() < newest.electorates.back().size()) {
+    return newest;
+  }
+  // An epoch's first ledger proves no more than the one that it went on from, which need not have been the newest.
+  std::ranges::sort(held, std::greater{},
+                    [](const Ledger& each) { return std::pair(last_proven_commit(each), each.version); });
+  // A voter that is more than a step behind has been rolled back, and shows nothing.
+  std::erase_if(held, [proven = last_proven_commit(newest).value_or(Version{})](const Ledger& each) {
+    return each.electorates.empty() || each.version < proven;
+  });
+  const size_t copies = std::min<size_t>(held.size(), newest.wanted_copies);
+  return copies > 1 ? held[copies - 1] : newest;
+}
+
 }  // namespace
+
+bool descends_from(const Ledger& ledger, const Version& commit) {
+  return std::ranges::any_of(lineage_of(ledger), [&](const Version& version) {
+    return version.epoch == commit.epoch && version.sequence >= commit.sequence;
+  });
+}
 
 std::optional<Version> last_proven_commit(const Ledger& ledger) {
   if (ledger.last_commit) {
@@ -69,22 +105,27 @@ Ledger saved_part_of(const Ledger& newest, const std::map<HostId, Vote>& votes) 
   if (newest.electorates.empty()) {
     return newest;
   }
-  std::vector<Ledger> held;
-  for (const auto& [seat, voter] : seat_voters(newest.electorates.back(), voters_of(votes))) {
-    held.push_back(votes.at(voter).accepted.value_or(History{}).ledger);
+  Ledger ledger = ledger_to_go_by(newest, votes);
+  for (const auto& [host, vote] : votes) {
+    ledger = with_confirmation(std::move(ledger), vote);
   }
-  if (held.size() < newest.electorates.back().size()) {
-    return proven_part_of(newest);
-  }
-  // An epoch's first ledger proves no more than the one that it went on from, which need not have been the newest.
-  std::ranges::sort(held, std::greater{},
-                    [](const Ledger& each) { return std::pair(last_proven_commit(each), each.version); });
-  // A voter that is more than a step behind has been rolled back, and shows nothing.
-  std::erase_if(held, [proven = last_proven_commit(newest).value_or(Version{})](const Ledger& each) {
-    return each.electorates.empty() || each.version < proven;
-  });
-  const size_t copies = std::min<size_t>(held.size(), newest.wanted_copies);
-  return proven_part_of(copies > 1 ? held[copies - 1] : newest);
+  return proven_part_of(std::move(ledger));
+}
+
+std::optional<Proof> proof_in(const Ledger& ledger) {
+  return ledger.last_commit > Version{} ? std::optional(Proof{*ledger.last_commit, ledger.committed.saved_until})
+                                        : std::nullopt;
+}
+
+bool has_proof(const Vote& vote, const Ledger& saved) {
+  const Ledger own = proven_part_of(with_confirmation(vote.ledger(), vote));
+  return own.saved_until >= saved.saved_until && (own.outcome || !saved.outcome) && !have_parted(own, saved);
+}
+
+bool lacks_proof(const Vote& vote, const Ledger& saved) {
+  const std::optional<Proof> proof = proof_in(saved);
+  return proof && descends_from(vote.ledger(), proof->commit) && !has_proof(vote, saved) &&
+         std::max(vote.confirmed, vote.ledger().last_commit.value_or(Version{})) < proof->commit;
 }
 
 Instant saved_beside_lone_host(const Ledger& ledger, const std::map<HostId, Vote>& others,

@@ -19,7 +19,19 @@ Ledger proven_part_of(Ledger ledger);
 
 // What a command that commits nothing may call saved, if `newest` is the newest of `votes`. It is no less than a
 // coordinator has announced, if any voter of that time answers. If all answer, as many can prove it as keep a copy.
+// Before the command says so, it must give proof_in the result to each host that lacks_proof.
 Ledger saved_part_of(const Ledger& newest, const std::map<HostId, Vote>& votes);
+
+// Nothing if the ledger proves no commit, or is of a format that does not say what that saved.
+std::optional<Proof> proof_in(const Ledger& ledger);
+
+// Whether the vote has the ledger that was committed, or a later one, but does not show by itself that it is saved.
+bool lacks_proof(const Vote& vote, const Ledger& saved);
+// Whether it does show that.
+bool has_proof(const Vote& vote, const Ledger& saved);
+
+// Whether the ledger is that commit's own, or goes on from it.
+bool descends_from(const Ledger& ledger, const Version& commit);
 
 // What stays saved when one host goes on alone from `ledger`, which the others may lack. What only the lone host can
 // prove is not saved. A coordinator that has `announced` nothing itself goes by what the ledger says may have been.

@@ -7,12 +7,19 @@
 
 namespace simclock::cluster {
 
+// That a ledger was committed, and what it called saved.
+struct Proof {
+  Version commit;
+  Instant saved_until;
+  SIMCLOCK_FIELDS(commit, saved_until)
+};
+
 // An agent's part in the agreement. After a change it must be on disk before the agent answers.
 struct Vote {
   uint64_t disk = 0;  // Drawn afresh whenever the agent finds no sound vote on its disk.
   Epoch promised;
   std::optional<History> accepted;
-  Version confirmed;        // The last commit of the clerks that this host has been told of.
+  Version confirmed;        // The last commit that this host has been told of apart from its ledger.
   Instant confirmed_until;  // What that one called saved.
 
   // Both are empty if it has accepted none.

@@ -18,7 +18,8 @@ struct Seat {
   bool is_released = false;
   bool is_at_work = false;
   bool serves_command = false;  // A user's `run` or `resume`, which it has heard from lately.
-  SIMCLOCK_FIELDS(host, vote, is_released, is_at_work, serves_command)
+  bool may_be_old = false;      // Its agent has not itself accepted that ledger, so the disk may be a snapshot.
+  SIMCLOCK_FIELDS(host, vote, is_released, is_at_work, serves_command, may_be_old)
 };
 
 // Answered with CaretakerNews. It changes nothing on the host's disk.
@@ -52,9 +53,8 @@ struct CaretakerNews {
   bool hears_coordinator = false;
   bool can_stand = false;  // It looks after the run, last reached a quorum, and has no coordinator that hangs.
   bool is_draining = false;
-  bool may_be_old = false;  // It has accepted no ledger since its agent started, so its disk may be a snapshot.
   Setbacks setbacks;
-  SIMCLOCK_FIELDS(seat, coordinates, bulletin, hears_coordinator, can_stand, is_draining, may_be_old, setbacks)
+  SIMCLOCK_FIELDS(seat, coordinates, bulletin, hears_coordinator, can_stand, is_draining, setbacks)
 };
 
 // A Prepare, or with `history` a Commit, of an epoch that only changes the run's custody. Answered with the host's

@@ -31,8 +31,9 @@ struct Inquiry {
   // For guest::hash_of_answer. The answers come among the fingerprints.
   std::vector<std::string> questions;
   int64_t epoch_seconds = 0;
+  std::optional<Proof> proof;  // Another host's, for this one to keep too.
   SIMCLOCK_FIELDS(files, neighbour, time_cores, run_has_ended, run_is_abandoned, run_is_replaced, questions,
-                  epoch_seconds)
+                  epoch_seconds, proof)
 };
 
 // The connection is then one of the epoch's links between hosts.
@@ -126,13 +127,14 @@ struct Facts {
   Inventory inventory;
   uint64_t setup_checksum = 0;  // 0 if it has no sound setup.
   bool is_at_work = false;      // For some coordinator.
+  bool may_be_old = false;      // See Seat.
   // Only if its vote has no ledger: see VoteFile.
   bool has_lost_vote = false;
   std::optional<Ledger> lost_ledger;
   std::optional<std::string> failure;  // Why it could not find out. Nothing else is then told.
   SIMCLOCK_FIELDS(wire_version, build, instance, machine_id, data_folder, capacity, defect, defect_for_vms,
                   fingerprints, traits, round_trip, core_time, host, founded_as, vote, inventory, setup_checksum,
-                  is_at_work, has_lost_vote, lost_ledger, failure)
+                  is_at_work, may_be_old, has_lost_vote, lost_ledger, failure)
 };
 
 // More than a jumbo frame. It goes each way at a join, so that a host that exchanges only small packets stays out.

@@ -11,7 +11,6 @@ from support.rig import DESKS, PORT
 from support.tickers import TICKERS
 
 
-@open_bug("it sees just what it would if host1 had died, and must then go on")
 def test_resume_does_not_go_on_from_a_snapshot_of_when_the_run_had_two_hosts(simclock, make_rig):
     def change(*words):
         Run(simclock, run.dir, ["hosts", run.dir, *words], rig._inside(DESKS[0])).wait()
@@ -35,7 +34,8 @@ def test_resume_does_not_go_on_from_a_snapshot_of_when_the_run_had_two_hosts(sim
             shutil.rmtree(rig.data(host))
         shutil.copytree(snapshot, rig.data(0))
         rig.start_agent(0)
-    rig.resume(simclock.fresh_path("results"), cluster=first_hosts, run=run.summary["run"]).wait(1)
+    refused = rig.resume(simclock.fresh_path("results"), cluster=first_hosts, run=run.summary["run"]).wait(1)
+    assert "does not show that its disk is up to date" in refused.summary["reason"]
 
 
 @pytest.mark.parametrize(
