@@ -214,6 +214,14 @@ class Shrinker {
     return scenario::parse_scenario(text, shrinking_.results / "records/scenario.yaml");
   }
 
+  // Nothing if it would be refused, as when a `start` has lost its `kill`, or a check the only `exec` that reports.
+  [[nodiscard]] std::optional<std::string> if_valid(std::string text) const try {
+    std::ignore = load(text);
+    return text;
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+
   void report(std::string_view doing) {
     reported_at_ = WallClock::now();
     fmt::print(stderr, "{:.0f} s, {} runs, {}: {} left\n", in_seconds(reported_at_ - began_), runs_, doing,
@@ -252,14 +260,18 @@ class Shrinker {
       ++runs_;
       return failure_.is_in(summary);
     };
-    if (choices.empty() || !trials_.find_first({1, [&](size_t) { return text_with({}); }, fails})) {
+    if (choices.empty()) {
+      return {};
+    }
+    if (const auto bare = if_valid(text_with({}));
+        bare && !trials_.find_first({1, [&](size_t) { return bare; }, fails})) {
       return {};
     }
     const auto passes = [&](size_t, const Summary& summary) {
       ++runs_;
       return failure_.is_gone_from(summary);
     };
-    const auto text_of = [&](size_t choice) { return text_with(events_with(choices[choice], schedule_)); };
+    const auto text_of = [&](size_t choice) { return if_valid(text_with(events_with(choices[choice], schedule_))); };
     const auto found = trials_.find_first({choices.size(), text_of, passes});
     return found ? choices[*found] : Commands{};
   }
@@ -281,12 +293,7 @@ class Shrinker {
       if (const uint64_t hash = hash64(as_view(text)); harmless_.contains(hash) || !begun.insert(hash).second) {
         return std::nullopt;
       }
-      try {
-        std::ignore = load(text);
-      } catch (const InputError&) {
-        return std::nullopt;  // Such as a `start` that has lost its `kill`.
-      }
-      return text;
+      return if_valid(std::move(text));
     };
     const auto keeps_failure = [&](size_t edit, const Summary& summary) {
       ++runs_;

@@ -26,6 +26,7 @@ void convert_earlier(Finding& finding) {
   if (finding.outcome != Outcome::kFailed || finding.pending || (finding.assertions && !finding.assertions->empty())) {
     return;
   }
+  finding.is_converted = true;
   constexpr std::string_view kBeforeBound = ", and must be ";
   // A command's own words come before the last line.
   const std::string line = finding.detail.substr(finding.detail.rfind('\n') + 1);

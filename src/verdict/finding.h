@@ -36,6 +36,7 @@ struct Finding {
   std::optional<records::Assertions> assertions;
   std::optional<Checker> pending;  // It has yet to run, and the check counts as failed until then.
   std::optional<Checker> made_by;  // The same, once it has run.
+  bool is_converted = false;       // Its `way` was read from an earlier release's words, whose summary stays as it was.
 
   [[nodiscard]] bool has_passed() const { return outcome == Outcome::kPassed && !pending; }
 };

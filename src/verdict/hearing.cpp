@@ -26,7 +26,9 @@ class Hearing::StageReader final : public records::RecordVisitor {
     if (note->stage == Stage::kBegun) {
       ++career.lives;
       career.last_began = at;
+      career.has_lingered = false;
     }
+    career.has_lingered |= note->stage == Stage::kLingers;
     // An event that keeps a process from starting again does not change how its last life ended.
     if (note->stage != Stage::kCut || career.stage == Stage::kBegun || career.stage == Stage::kLingers) {
       career.stage = note->stage;
@@ -54,7 +56,8 @@ void Hearing::read_done_lines() {
   }
   records::LogMerger merger(run_, {}, false, [&](const records::LogLines& lines) {
     const auto found = careers_.find({lines.guest, lines.process});
-    if (found == careers_.end() || spec_of(found->first).done.empty() || lines.at <= found->second.last_began) {
+    if (found == careers_.end() || spec_of(found->first).done.empty() ||
+        (found->second.lives > 1 && lines.at <= found->second.last_began)) {
       return;
     }
     // A line counts only once it is whole.
@@ -84,7 +87,8 @@ Hearing::Career Hearing::career_of(ProcessId id) const {
 
 // Each guest that an `exec` may pick has a process for it.
 bool Hearing::went_to_another(ProcessId id) const {
-  if (spec_of(id).role != scenario::Process::Role::kExec || careers_.contains(id)) {
+  if (id.process == events::kUnknownProcess || careers_.contains(id) ||
+      spec_of(id).role != scenario::Process::Role::kExec) {
     return false;
   }
   return std::ranges::none_of(scenario_.guests[id.guest].events, [&](const scenario::GuestEvent& event) {
@@ -109,30 +113,46 @@ std::string Hearing::describe(ProcessId id) const {
   return fmt::format("{} on {}", events::name_of(spec_of(id)), scenario_.guests[id.guest].name);
 }
 
+const char* Hearing::ending_of(const Career& career) {
+  if (career.lives == 0) {
+    return "never started";
+  }
+  switch (career.stage) {
+    case Stage::kBegun:
+      return "was still running at the end";
+    case Stage::kStopped:
+      return "ran until its `stop`";
+    case Stage::kCut:
+      return career.has_lingered ? "left a process running, which was then killed" : "was cut short by an event";
+    case Stage::kFailed:
+      return "failed";
+    case Stage::kSignalled:
+      return "exited after an event's signal";
+    case Stage::kLingers:
+      return "left a process running";
+    case Stage::kFinished:
+      break;
+  }
+  return "ran more than once";
+}
+
 std::string Hearing::explain_reporter(ProcessId id) const {
   const Career career = career_of(id);
   const scenario::Process& spec = spec_of(id);
-  constexpr const char* kIfNoReporter =
-      "If the check does not need it, name the guests that report in the check's `from`, or give it `expect: running` "
-      "or `expect: any`";
-  if (career.lives == 0) {
-    return fmt::format("{} never started. {}", describe(id), kIfNoReporter);
-  }
-  const std::map<Stage, const char*> endings{
-      {Stage::kBegun, "was still running at the end"},
-      {Stage::kStopped, "was ended by its `stop`"},
-      {Stage::kCut, "was cut short"},
-      {Stage::kFailed, "failed"},
-      {Stage::kSignalled, "exited after an event's signal"},
-      {Stage::kLingers, "left a process running"},
-      {Stage::kFinished, "ran more than once"},
-  };
+  const std::string fact = fmt::format("{} {}", describe(id), ending_of(career));
   if (!spec.done.empty()) {
-    return fmt::format("{} {}, and its last life printed no line that matches its `done`", describe(id),
-                       endings.at(career.stage));
+    return career.lives == 0 ? fact + ", and so printed no `done` line"
+                             : fact + ", and its last life printed no whole line that matches its `done`";
   }
-  return fmt::format("{} {}, so it may have had more to say. If a line ends its report, give it `done: PATTERN`. {}",
-                     describe(id), endings.at(career.stage), kIfNoReporter);
+  const char* if_needless =
+      spec.role == scenario::Process::Role::kExec ? "give its event `expect: any`"
+      : spec.expect.kind == scenario::Expectation::Kind::kAny
+          ? "give the check a `from` without its guest"
+          : "give it `expect: running` or `expect: any`, or give the check a `from` without its guest";
+  return fmt::format(
+      "{}{}. If the check does not need it, {}", fact,
+      career.lives == 0 ? "" : ", so it may have had more to say. If a line ends its report, give it `done: PATTERN`",
+      if_needless);
 }
 
 std::optional<std::string> Hearing::find_unheard(const scenario::Cast& cast) const {
@@ -144,7 +164,8 @@ std::optional<std::string> Hearing::find_unheard(const scenario::Cast& cast) con
   const auto is_unheard = [this](ProcessId id) { return !is_heard(id); };
   if (const auto first = std::ranges::find_if(cast.reporters, is_unheard); first != cast.reporters.end()) {
     const auto others = std::count_if(first + 1, cast.reporters.end(), is_unheard);
-    return explain_reporter(*first) + (others > 0 ? fmt::format(". The check did not hear {} more", others) : "");
+    return explain_reporter(*first) +
+           (others > 0 ? fmt::format(". Other processes that the check did not hear: {}", others) : "");
   }
   for (const ProcessId id : cast.servers) {
     const Career career = career_of(id);

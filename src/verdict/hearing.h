@@ -24,6 +24,7 @@ class Hearing {
 
   // For people: who was not heard, and the declaration that would help. Nothing if all were.
   [[nodiscard]] std::optional<std::string> find_unheard(const scenario::Cast& cast) const;
+  [[nodiscard]] bool is_heard(scenario::ProcessId id) const;
 
  private:
   using Stage = events::StageNote::Stage;
@@ -33,6 +34,7 @@ class Hearing {
     uint32_t lives = 0;
     Instant last_began{};
     Stage stage = Stage::kCut;  // Of its last life.
+    bool has_lingered = false;  // Its last life left something running, if only for a while.
     bool is_done = false;
   };
 
@@ -40,8 +42,8 @@ class Hearing {
   [[nodiscard]] const scenario::Process& spec_of(scenario::ProcessId id) const;
   [[nodiscard]] Career career_of(scenario::ProcessId id) const;
   [[nodiscard]] bool went_to_another(scenario::ProcessId id) const;
-  [[nodiscard]] bool is_heard(scenario::ProcessId id) const;
   [[nodiscard]] std::string describe(scenario::ProcessId id) const;
+  [[nodiscard]] static const char* ending_of(const Career& career);
   [[nodiscard]] std::string explain_reporter(scenario::ProcessId id) const;
 
   const records::SavedRun& run_;

@@ -14,8 +14,11 @@ Finding inconclusive(std::string why) { return {Outcome::kInconclusive, std::mov
 // A figure beside a check's bounds.
 class Comparison {
  public:
-  Comparison(const scenario::Check& check, std::string subject, long double value)
-      : check_(&check), subject_(std::move(subject)), value_(value) {}
+  Comparison(const scenario::Check& check, std::string subject, long double value, bool is_final = false)
+      : check_(&check), subject_(std::move(subject)), value_(value), is_final_(is_final) {}
+
+  // It is one process's own, and that process has been heard.
+  [[nodiscard]] bool is_final() const { return is_final_; }
 
   [[nodiscard]] bool is_too_low() const { return !check_->at_least.empty() && value_ < bound(check_->at_least); }
   [[nodiscard]] bool is_too_high() const { return !check_->at_most.empty() && value_ > bound(check_->at_most); }
@@ -43,6 +46,7 @@ class Comparison {
   const scenario::Check* check_;
   std::string subject_;
   long double value_;
+  bool is_final_;
 };
 
 bool keeps_one_number(Reduction reduction) { return reduction == Reduction::kFirst || reduction == Reduction::kLast; }
@@ -68,8 +72,9 @@ bool is_repeated_command(records::Basis::Writer writer, const scenario::Scenario
 bool is_past_mending(const Comparison& broken, Reduction reduction, const records::Basis& basis) {
   switch (reduction) {
     case Reduction::kFirst:
-    case Reduction::kLast:
       return broken.is_too_low() || broken.is_too_high();
+    case Reduction::kLast:
+      return broken.is_final() && (broken.is_too_low() || broken.is_too_high());
     case Reduction::kCount:
     case Reduction::kMax:
       return broken.is_too_high();
@@ -112,7 +117,8 @@ Finding Judge::check_metric(const scenario::Check& check, const std::optional<st
       {check, name, measured_->wholes.contains(name) ? measured_->wholes.at(name) : measured_->figures.at(name)}};
   for (const auto& [writer, own] : basis.own_figures) {
     if (!is_repeated_command(writer, scenario_, metric.reduction, basis)) {
-      figures.emplace_back(check, name + " of " + run_.name_of(writer.first), own.value);
+      figures.emplace_back(check, name + " of " + run_.name_of(writer.first), own.value,
+                           hearing_.is_heard({writer.first, writer.second}));
     }
   }
   if (basis.with_later_numbers) {
@@ -162,7 +168,9 @@ Finding Judge::check_assertions(const scenario::Check& check, const std::optiona
 } catch (const std::system_error&) {
   throw;  // That is no fault of the experiment's.
 } catch (const std::runtime_error& error) {
-  return {Outcome::kFailed, fmt::format("the assertions are unknown: {}", error.what()), kUnreadable};
+  const std::string why = fmt::format("the assertions are unknown: {}", error.what());
+  // Whatever ended a process may have cut its report in two.
+  return unheard ? inconclusive(why + '\n' + *unheard) : Finding{Outcome::kFailed, why, kUnreadable};
 }
 
 }  // namespace simclock::verdict

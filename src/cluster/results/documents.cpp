@@ -19,7 +19,7 @@ void to_json(nlohmann::json& json, const Finding& check) {
   if (check.outcome == Outcome::kInconclusive) {
     json["inconclusive"] = true;
   }
-  if (!check.way.empty()) {
+  if (!check.way.empty() && !check.is_converted) {
     json["way"] = check.way;
   }
   if (check.assertions) {

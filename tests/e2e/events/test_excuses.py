@@ -74,51 +74,53 @@ def test_a_shell_may_die_of_a_hangup_after_its_handler(simclock, kind):
     simclock.run({"duration": "3s", "guests": {"db": guest}, "events": [{"at": "1s", "signal": "db", "with": "HUP"}]})
 
 
-def complaints_of(guest, *events):
-    return {
-        "duration": "30s",
-        "guests": {"c": guest},
-        "events": list(events),
-        "metrics": {"stale": {"match": "stale", "reduce": "count"}},
-        "checks": {"fresh": {"metric": "stale", "at_most": 0}},
-    }
+def alone(guest, *events):
+    return {"duration": "30s", "guests": {"c": guest}, "events": list(events)}
 
 
 @KINDS
 @pytest.mark.parametrize("name", ["QUIT", "TERM"])
 def test_an_ignored_signal_neither_ends_nor_excuses_anything(simclock, kind, name):
     event = {"at": "1s", "signal": "c", "with": name}
-    simclock.run(complaints_of(shell(f"trap '' {name}; sleep 2", kind=kind), event))
-    run = simclock.run(complaints_of(shell(f"trap '' {name}; sleep 2", kind=kind, expect="running"), event), status=1)
+    simclock.run(alone(shell(f"trap '' {name}; sleep 2", kind=kind), event))
+    run = simclock.run(alone(shell(f"trap '' {name}; sleep 2", kind=kind, expect="running"), event), status=1)
     assert "expects it to keep running" in run.summary["reason"]
-
-
-@KINDS
-def test_a_client_that_leaves_at_any_signal_has_not_finished(simclock, kind):
-    def scenario(action):
-        client = shell(f"trap '{action}' HUP; sleep 2 & wait; wait", kind=kind)
-        return complaints_of(client, {"at": "1s", "signal": "c", "with": "HUP"})
-
-    assert "never finished" in simclock.run(scenario("exit 0"), status=1).summary["checks"]["fresh"]["detail"]
-    simclock.run(scenario("true"))
 
 
 def test_a_kill_does_not_undo_a_failure(simclock):
     guest = shell("test -e ran && exit; touch ran; sync; exit 3", expect="warn")
-    run = simclock.run(complaints_of(guest, {"at": "1s", "kill": "c", "for": "1s"}), status=1)
+    run = simclock.run(alone(guest, {"at": "1s", "kill": "c", "for": "1s"}))
     assert "exited with status 3" in " ".join(run.warnings)
 
 
 @pytest.mark.parametrize("event", [{"kill": "c", "for": "1s"}, {"crash": "c"}, {"signal": "c", "with": "HUP"}], ids=str)
 def test_an_event_does_not_excuse_a_stop_that_was_defied_long_before(simclock, event):
     guest = shell("trap '' TERM; sleep 99", expect="running", stop="2s")
-    assert "had not obeyed" in simclock.run(complaints_of(guest, event | {"at": "20s"}), status=1).summary["reason"]
-    simclock.run(complaints_of(guest, event | {"at": "3s"}))
+    assert "had not obeyed" in simclock.run(alone(guest, event | {"at": "20s"}), status=1).summary["reason"]
+    simclock.run(alone(guest, event | {"at": "3s"}))
 
 
-def test_a_server_that_fails_at_every_start_has_not_looked(simclock):
-    def scenario(script):
-        return complaints_of(shell(script, restart="always"), {"at": "2s", "kill": "c", "for": "1s"})
+@KINDS
+def test_a_server_must_obey_its_stop(simclock, vm_kernel, kind):
+    def scenario(handler, stop="2s"):
+        server = shell(f"trap '{handler}' TERM; sleep 99 & wait", expect="running", stop=stop, kind=kind)
+        return {"duration": "15s", "guests": {"db": server}}
 
-    simclock.run(scenario("test -e ran && exit 1; touch ran; sync; sleep 99"), status=1)
-    simclock.run(scenario("test -e ran && sleep 99; touch ran; sync; exit 1"))
+    assert "had not obeyed its `stop`" in simclock.run(scenario("sleep 99"), status=1).summary["reason"]
+    assert not simclock.run(scenario("sleep 5; exit 0")).summary["warnings"]
+    assert "had not obeyed its `stop`" in simclock.run(scenario("sleep 5; exit 0", stop="12s")).said
+
+
+@pytest.mark.parametrize("action", ["crash", "kill"])
+def test_a_failure_is_excused_only_by_a_restart_that_happens(simclock, action):
+    def scenario(length):
+        client = shell("test -e tried || { touch tried; sync; sleep 1; exit 3; }", restart="on-failure")
+        return {"duration": "9s", "guests": {"c": client}, "events": [{"at": "1050ms", action: "c", "for": length}]}
+
+    assert "status 3 and an event kept it" in simclock.run(scenario("20s"), status=1).summary["reason"]
+    simclock.run(scenario("1s"))
+
+
+def test_a_server_may_be_paused_from_before_its_boot_until_the_end(simclock):
+    events = [{"at": "1s", "kill": "db", "for": "2s"}, {"at": "2s", "pause": "db", "for": "5s"}]
+    simclock.run({"duration": "5s", "guests": {"db": shell("sleep 99", expect="running")}, "events": events})

@@ -10,6 +10,7 @@ from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select
 
 from support.harness import SCENARIOS, wait_for
+from support.verdicts import checked
 
 MIXED = SCENARIOS / "mixed_traffic.yaml"
 
@@ -105,6 +106,15 @@ def test_the_first_screen_has_the_checks_the_metrics_and_what_was_under_strain(s
     used = sum(row["cpu_ns"] for row in run.trace("idle", "usage"))
     assert browser.chart("CPU use")["idle"][0][1] == pytest.approx(used / 120 / 1e8)
     assert browser.driver.get_log("browser") == []
+
+
+def test_an_inconclusive_check_is_not_shown_as_failed(simclock, browser):
+    scenario = checked({"c": {"run": "sleep {{seed}}"}}, {"at": "1500ms", "kill": "c"})
+    browser.open_report(simclock.run(scenario, seed=2, status=1))
+    assert browser.text("#checks").startswith("The experiment is inconclusive in 1 of 1 check\ninconclusive safe: ")
+    browser.open_report(simclock.run(scenario, seeds="1..2", status=1))
+    assert "safe was inconclusive in 1 of 2 runs" in browser.text("body")
+    assert {badge.text for badge in browser.all(".badge.bad")} == {"inconclusive"}
 
 
 def test_output_and_names_stay_text(simclock, browser):

@@ -1,11 +1,15 @@
 """A run from a saved state is the run that it would have been from time 0."""
 
+import signal
 import sys
 
 import pytest
 
+from checker.evidence import read_progress
+from support.harness import wait_for
 from support.late_faults import EVENTS, LEADING, scenario_with
 from support.local_cluster import start_cluster
+from support.printing import shell
 
 GOES_ON = "goes on from the saved state"
 # A state must know of these from the start.
@@ -134,3 +138,48 @@ def test_a_study_goes_on_from_a_saved_state(simclock):
     simclock.run(scenario_with(simclock, []), until="800ms", save="state")
     study = simclock.run(scenario_with(simclock, EVENTS["kill"]), vary="fault_seed=1..2", **{"from": "state"})
     assert [GOES_ON in log.read_text() for log in study.dir.glob("*.log")] == [True, True]
+
+
+def interrupted_save(simclock, until):
+    with simclock.held_at(1):
+        run = simclock.start({"duration": "9s", "guests": {"c": shell("sleep 4")}}, until=until, save="state")
+        wait_for(lambda: any(line["virtual_ns"] > 0 for line in read_progress(run.dir)), "the start")
+        run.process.send_signal(signal.SIGKILL)
+    return run.wait(status=None)
+
+
+def test_a_resumed_save_that_ends_too_early_fails(simclock):
+    run = interrupted_save(simclock, "6s")
+    for _ in range(2):
+        done = simclock("resume", run.dir, status=1)
+        assert "no state is saved" in done.stdout + done.stderr
+
+
+def test_a_resumed_save_makes_its_folder(simclock):
+    run = interrupted_save(simclock, "3s")
+    simclock("resume", run.dir)
+    later = simclock.run({"duration": "9s", "guests": {"c": shell("sleep 4")}}, **{"from": "state"})
+    assert "time 0" not in later.said and "state_folder" not in run.summary
+
+
+def test_a_state_may_lie_beside_a_python_script_of_the_host(simclock, shared):
+    (shared / "p.py").write_text("import json, time; time.sleep(3)")
+    scenario = {"duration": "9s", "guests": {"c": {"run": ["/usr/bin/python3", str(shared / "p.py")]}}}
+    simclock.run(scenario, until="2s", save="state")
+    simclock.run(scenario, **{"from": "state"})
+    simclock.run(scenario, until="2s", save=str(shared / "state"))
+    simclock.run(scenario, **{"from": str(shared / "state")})
+
+
+@pytest.mark.parametrize("action", ["kill", "pause", "crash"])
+def test_a_later_pick_does_not_change_the_past_of_a_state(simclock, action):
+    def scenario(second, *later):
+        events = [{"at": at, action: "db", "for": "500ms"} for at in ("500ms", second)]
+        guests = {"db": shell("echo leader; sleep 99", expect="running")}
+        return {"duration": "5s", "guests": guests, "events": [*events, *later]}
+
+    pick = {"at": "3s", "kill": {"last_printed": "leader", "among": "db"}}
+    simclock.run(scenario("700ms"), until="2s", save="state")
+    later = simclock.run(scenario("700ms", pick), **{"from": "state"})
+    assert later.digest == simclock.run(scenario("700ms", pick)).digest
+    assert "differs" in simclock.run(scenario("800ms", pick), status=2, **{"from": "state"}).said

@@ -4,6 +4,7 @@ import pytest
 import yaml
 
 from support.late_faults import EVENTS, LEADER, LEADING, scenario_with
+from support.printing import shell
 
 CHANCY = [
     *(event for kind in EVENTS for event in EVENTS[kind] if kind != "kill for good"),
@@ -92,7 +93,7 @@ def test_a_run_that_failed_of_itself_shrinks_too_and_finds_its_files_from_anywhe
 def test_a_check_must_go_on_failing_in_the_same_way(simclock, check):
     scenario = {
         "duration": "5s",
-        "guests": {"db": {"count": 3, "run": "sh -c 'echo up; sleep 99'", "expect": "running"}},
+        "guests": {"db": {"count": 3, "run": "sh -c 'echo up; sleep 99'", "expect": "running", "done": "up"}},
         "events": [{"at": "1s", "kill": f"db{index}", "for": "1ms"} for index in range(3)],
         "metrics": {"starts": {"match": "up", "reduce": "count"}},
         "checks": {"few": check},
@@ -110,3 +111,32 @@ def test_there_must_be_a_failure_and_a_sound_scenario(simclock):
     assert "has been changed" in simclock("events", passed.dir, status=2).stderr
     simclock("collect", passed.dir)
     assert "for: 3s" in simclock("events", passed.dir).stdout
+
+
+def test_shrink_keeps_the_audit_that_a_check_needs(simclock):
+    audit = {"at": "5s", "exec": "db", "command": ["sh", "-c", "cat data; true"]}
+    scenario = {
+        "duration": "9s",
+        "guests": {"db": shell("test -e data || { touch data; sync; echo intact >data; }; sleep 99", expect="running")},
+        "events": [{"at": "1s", "pause": "db", "for": "1s"}, {"at": "3s", "kill": "db", "for": "1s"}, audit],
+        "metrics": {"sound": {"match": "intact", "reduce": "count"}},
+        "checks": {"whole": {"metric": "sound", "at_least": 1}},
+    }
+    simclock("shrink", simclock.run(scenario, status=1).dir, out="small.yaml")
+    events = yaml.safe_load((simclock.folder / "small.yaml").read_text())["events"]
+    assert [event.keys() & {"pause", "kill", "exec"} for event in events] == [{"kill"}, {"exec"}]
+
+
+@pytest.mark.parametrize("others", [[], [{"at": "500ms", "pause": "db", "for": "100ms"}]], ids=len)
+def test_shrink_tells_an_audit_from_a_fault_that_is_an_exec_too(simclock, others):
+    commands = ["cp given data", "touch harmless", "truncate -s 0 data", "cat data"]
+    scenario = {
+        "duration": "9s",
+        "guests": {"db": shell("echo intact >given; touch data; sleep 99", expect="running")},
+        "events": others + [{"at": f"{at}s", "exec": "db", "command": each} for at, each in enumerate(commands, 1)],
+        "metrics": {"sound": {"match": "intact", "reduce": "count"}},
+        "checks": {"whole": {"metric": "sound", "at_least": 1}},
+    }
+    simclock("shrink", simclock.run(scenario, status=1).dir, out="small.yaml")
+    events = yaml.safe_load((simclock.folder / "small.yaml").read_text())["events"]
+    assert [event["command"] for event in events] == [each for each in commands if "harmless" not in each]

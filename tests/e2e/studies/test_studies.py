@@ -7,6 +7,7 @@ import signal
 import pytest
 
 from support.harness import wait_for
+from support.printing import shell
 from support.tables import rows_of
 
 LOSSY = """
@@ -151,3 +152,16 @@ def test_an_interrupted_study_goes_on_where_it_was(simclock, how):
         ("completed", row["digest"]) for row in rows_of(simclock.run(busy, seeds="1..4"))
     ]
     assert (study.dir / "seed-1/summary.json").read_text() == first
+
+
+def test_a_key_inside_a_varied_key_may_vary(simclock):
+    file = simclock.scenario_file({"duration": "9s", "guests": {"db": shell("sleep 99", expect="running")}})
+    simclock(
+        "run", file, "--vary=events=[{at: 1s, kill: db}],[{at: 1s, pause: db}]", "--vary=events.0.for=1s,2s", out="s"
+    )
+    assert (simclock.folder / "s/runs.csv").read_text().count(",completed,") == 4
+
+
+def test_a_study_passes_on_its_runs_warnings(simclock):
+    study = simclock.run({"guests": {"c": shell("test {{seed}} = 1", expect="warn")}, "duration": "1s"}, seeds="1..3")
+    assert "warning: in seed-2 and 1 other run: c: sh exited with" in study.said

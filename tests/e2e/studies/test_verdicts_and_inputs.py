@@ -7,6 +7,7 @@ import signal
 
 import pytest
 
+from checker.evidence import read_progress
 from support.asserting import report, says
 from support.harness import wait_for
 from support.printing import shell
@@ -202,3 +203,52 @@ def test_a_copy_of_one_run_does_not_stand_for_another(simclock):
     shutil.rmtree(study.dir / "seed-2")
     shutil.copytree(study.dir / "seed-1", study.dir / "seed-2")
     assert "holds the same run as" in simclock("resume", study.dir, status=1).stdout
+
+
+def test_a_study_notices_a_rule_that_is_added_beside_its_checker(simclock, shared):
+    (shared / "check").write_text(f"test ! -e {shared}/rule && touch {shared}/rule\n")
+    scenario = {"duration": "1s", "guests": {"c": shell("true")}, "checks": {"all": {"command": f"sh {shared}/check"}}}
+    assert "all failed in 1 of 1 runs" in simclock.run(scenario, seeds="1", status=1).said
+
+
+def test_a_checkers_log_is_no_input(simclock):
+    (simclock.folder / "log").write_text("old\n")
+    checks = {"all": {"command": ["sh", "-c", "echo $1 >>$0", "log"]}}
+    study = simclock.run({"duration": "1s", "guests": {"c": shell("true")}, "checks": checks}, seeds="1..2")
+    simclock("resume", study.dir)
+
+
+@pytest.mark.parametrize("source", ["another study", "a single run", "another point", "an unfinished run"])
+def test_a_run_that_the_study_did_not_make_there_is_never_taken(simclock, source):
+    study = simclock.run(napping(1), seeds="1..2", status=1)
+    shutil.rmtree(study.dir / "seed-2")
+    if source == "an unfinished run":
+        with simclock.held_at(1):
+            other = simclock.start(napping(2), seeds="2")
+            wait_for(lambda: any(line["virtual_ns"] > 0 for line in read_progress(other.dir / "seed-2")), "the run")
+            other.process.send_signal(signal.SIGINT)
+            stranger = other.wait(status=1).dir / "seed-2"
+    elif source == "another study":
+        stranger = simclock.run(napping(2), seeds="2").dir / "seed-2"
+    else:
+        stranger = simclock.run(napping(2), seed=2).dir if source == "a single run" else study.dir / "seed-1"
+    stranger.rename(study.dir / "seed-2")
+    assert "did not make there" in simclock("resume", study.dir, status=1).stdout
+    simclock("collect", study.dir / "seed-2")
+    simclock("report", study.dir)
+    assert {row["seed"]: row["verdict"] for row in rows_of(study)}["2"] == "failed"
+    assert "Verdict: failed" in simclock("status", study.dir).stdout
+
+
+def test_a_study_knows_its_runs_after_a_move_a_collect_a_resume_and_more_runs(simclock):
+    scenario = simclock.scenario_file(napping(9))
+    with simclock.held_at(1.5):
+        study = simclock.start(scenario, seeds="1..2", cores=4096)
+        wait_for(lambda: any(line["virtual_ns"] > 0 for line in read_progress(study.dir / "seed-2")), "the second run")
+        study.process.send_signal(signal.SIGINT)
+        study.wait(status=1)
+    moved = study.dir.rename(simclock.folder / "moved")
+    next(moved.glob("seed-1/records/*.tape")).unlink()
+    simclock("collect", moved / "seed-1")
+    simclock("resume", moved)
+    assert [row["verdict"] for row in rows_of(simclock.run(scenario, seeds="3", out=moved))] == ["passed"] * 3

@@ -193,17 +193,17 @@ class Simclock:
         finally:
             gate.file.unlink()
 
-    def check_crash_changes_nothing(self, scenario, plain, after=None, **options):
+    def check_crash_changes_nothing(self, scenario, plain, after=None, status=0, **options):
         """Runs it on four hosts, kills one after a checkpoint in mid-run, and compares the result with `plain`."""
-        length = plain.wait().summary["virtual_seconds"]
+        length = plain.wait(status).summary["virtual_seconds"]
         after = after or length * 0.4
         with self.held_at(after + min(length * 0.2, 10)):
             crashed = self.start(scenario, hosts=4, cores=1, checkpoint_every="50ms", host_timeout="2s", **options)
             wait_for(lambda: any(line["checkpoint_ns"] >= after * 1e9 for line in crashed.progress), "a checkpoint")
             os.kill(next(host["pid"] for host in crashed.hosts if host["guests"]), signal.SIGKILL)
-        crashed.wait()
+        crashed.wait(status)
         assert crashed.summary["recoveries"][0]["resumed_from_ns"] >= after * 1e9 > 0
-        assert crashed.digest == plain.wait().digest
+        assert crashed.digest == plain.digest
         assert crashed.everything_guests_left() == plain.everything_guests_left()
         return crashed
 

@@ -35,13 +35,13 @@ void add_sdk_variables(const Kernel& kernel, std::vector<std::string>& environme
   }
 }
 
-std::shared_ptr<Node> sdk_outlet_for(Process& process, std::string_view path, int flags) {
+std::shared_ptr<Node> sdk_outlet_for(Process& process, std::string_view path, int flags, bool is_there) {
   if (!process.kernel().spec().reports_assertions || (flags & (O_PATH | O_DIRECTORY)) != 0) {
     return nullptr;
   }
   const std::string_view name = path.substr(path.rfind('/') + 1);
   if ((flags & O_ACCMODE) == O_RDONLY) {
-    return name == "libvoidstar.so" ? make_voidstar(process.kernel()) : nullptr;
+    return is_there && name == "libvoidstar.so" ? make_voidstar(process.kernel()) : nullptr;
   }
   if (name != "sdk.jsonl") {
     return nullptr;

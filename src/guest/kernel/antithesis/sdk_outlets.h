@@ -18,7 +18,8 @@ class Node;
 // For each program that starts.
 void add_sdk_variables(const Kernel& kernel, std::vector<std::string>& environment);
 
-// What to open in place of the file that was found at `path`. Null for the file itself.
-std::shared_ptr<Node> sdk_outlet_for(Process& process, std::string_view path, int flags);
+// What to open in place of the file at `path`. Null for the file itself. The library stands in only for one that is
+// there, but a report is taken even where no file could be made for it.
+std::shared_ptr<Node> sdk_outlet_for(Process& process, std::string_view path, int flags, bool is_there);
 
 }  // namespace simclock::kernel

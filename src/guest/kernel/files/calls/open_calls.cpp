@@ -94,9 +94,12 @@ SyscallResult sys_openat(Thread& thread, int folder, UserString path, int flags,
   flags = heeded(flags);
   TRY(thread.check_room_for_file());
   const std::string name = TRY(read_path(path));
-  const auto [node, is_new] = TRY(find_or_create(process, folder, name, flags, mode & ALLPERMS));
-  const std::shared_ptr<Node> outlet = sdk_outlet_for(process, name, flags);
-  return open_node(thread, outlet ? outlet : node, flags, is_new);
+  Result<Opened> found = find_or_create(process, folder, name, flags, mode & ALLPERMS);
+  if (const std::shared_ptr<Node> outlet = sdk_outlet_for(process, name, flags, static_cast<bool>(found))) {
+    return open_node(thread, outlet, flags, false);
+  }
+  const auto [node, is_new] = TRY(std::move(found));
+  return open_node(thread, node, flags, is_new);
 }
 
 SyscallResult sys_open(Thread& thread, UserString path, int flags, uint32_t mode) {

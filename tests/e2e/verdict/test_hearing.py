@@ -1,0 +1,234 @@
+"""A process is heard if it ran once, by itself, to its exit, or if its last life printed its `done` line."""
+
+import random
+
+import pytest
+
+from support.judging import SEEDS
+from support.printing import shell
+from support.projects import both_kinds
+from support.small_programs import compile_c
+from support.verdicts import SERVER, checked, finding, findings
+
+pytestmark = pytest.mark.usefixtures("vm_kernel")
+# It has reported at 2 s, and exits at 4 s.
+WORK = "sleep 2; echo over; sleep 2"
+CUT, RUNS, AGAIN = "was cut short by an event", "was still running at the end", "ran more than once"
+STOPPED, SIGNALLED = "ran until its `stop`", "exited after an event's signal"
+LINGERS, ORPHANED = "left a process running,", "left a process running, which was then killed"
+NEVER, FAILED = "never started", "failed"
+ONCE = "test -e tried || { touch tried; sync; %s; }; "
+
+
+def at(seconds, action, length=None, **more):
+    return {"at": f"{seconds}s", action: "c"} | ({"for": f"{length}s"} if length else {}) | more
+
+
+def signal(seconds, name):
+    return at(seconds, "signal") | {"with": name}
+
+
+# The client's script, keys and events; why it is unheard, if it is; and whether `done` makes up for that.
+LIVES = {
+    "finishes": (WORK, {}, [], None, True),
+    "finishes in silence": ("true", {}, [], None, True),
+    "exits as expected": ("exit 3", {"expect": 3}, [], None, True),
+    "reports at once": ("echo over; sleep 99", {}, [], RUNS, True),
+    "fails early": ("exit 3", {}, [], FAILED, False),
+    "fails late": (WORK + "; exit 3", {}, [], FAILED, True),
+    "fails with any": ("exit 3", {"expect": "any"}, [], FAILED, False),
+    "leaves only files": ("echo up >pid; echo banner; sync; " + WORK, {}, [at(1, "kill")], CUT, False),
+    "is killed before its start": (WORK, {"start": "2s"}, [at(1, "kill")], NEVER, False),
+    "boots before its start": (WORK, {"start": "2s"}, [at(1, "kill", 0.5)], None, True),
+    "waits for ever": (WORK, {"after": {"db": "completed"}}, [], NEVER, False),
+    **{f"{fault} early": (WORK, {}, [at(1, fault)], CUT, False) for fault in ("kill", "crash")},
+    **{f"{fault} late": (WORK, {}, [at(3, fault)], CUT, True) for fault in ("kill", "crash")},
+    **{f"{fault} afterwards": (WORK, {}, [at(5, fault)], None, True) for fault in ("kill", "crash", "pause")},
+    **{f"back from a {fault}": (WORK, {}, [at(1, fault, 1)], AGAIN, True) for fault in ("kill", "crash")},
+    "boots just before the end": (WORK, {}, [at(5, "kill", 3.5)], RUNS, False),
+    "is killed in its second life": (WORK, {}, [at(3, "kill", 1), at(5, "kill")], CUT, False),
+    "restarts": (ONCE % "exit 3" + WORK, {"restart": "on-failure"}, [], AGAIN, True),
+    "reports only in its first life": (ONCE % "echo over; exit 3", {"restart": "on-failure"}, [], AGAIN, False),
+    "is paused for a while": (WORK, {}, [at(1, "pause", 2)], None, True),
+    "is paused for good": (WORK, {}, [at(1, "pause")], RUNS, False),
+    "is halted for a while": (WORK, {}, [signal(1, "STOP"), signal(3, "CONT")], None, True),
+    "stays halted after a pause": (WORK, {}, [signal(1, "STOP"), at(2, "pause", 1)], RUNS, False),
+    "is stopped early": (WORK, {"stop": "1s"}, [], STOPPED, False),
+    "is stopped late": (WORK, {"stop": "3s"}, [], STOPPED, True),
+    "reports at its stop": ("trap 'echo over; exit' TERM; sleep 99 & wait", {"stop": "3s"}, [], STOPPED, True),
+    "is paused until its stop": (WORK, {"stop": "5s"}, [at(1, "pause", 3.9)], STOPPED, True),
+    "finishes before its stop": (WORK, {"stop": "5s"}, [], None, True),
+    "dies of a signal": (WORK, {}, [signal(1, "TERM")], CUT, False),
+    "leaves slowly at a signal": (
+        "trap 'sleep 2; exit 0' HUP; sleep 2 & wait",
+        {},
+        [signal(1, "HUP")],
+        SIGNALLED,
+        False,
+    ),
+    "catches a signal": ("trap true HUP; " + WORK, {}, [signal(1, "HUP")], SIGNALLED, True),
+    "ignores a signal": ("trap '' HUP; " + WORK, {}, [signal(1, "HUP"), signal(3, "WINCH")], None, True),
+    "works in the background": (f"({WORK}) &", {}, [], None, True),
+    "leaves a daemon": ("setsid -f sleep 99; " + WORK, {}, [], LINGERS, True),
+    "leaves a complaint in a pipe": ("(echo stale; sleep 99) | sed '' &", {}, [], LINGERS, False),
+    **{
+        f"{fault} in the background": (f"({WORK}) &", {}, [at(1, fault)], ORPHANED, False)
+        for fault in ("kill", "crash")
+    },
+    "keeps its report in a buffer": ("(echo stale; echo over; sleep 99) | sed ''", {}, [], RUNS, False),
+    "never ends its line": ("printf over; sleep 99", {}, [at(1, "kill")], CUT, False),
+    "ends its line in CRLF, on stderr": ("printf 'over\\r\\n' >&2; sleep 99", {}, [], RUNS, True),
+}
+
+
+@both_kinds
+@pytest.mark.parametrize("life", LIVES)
+def test_a_client_is_heard_by_its_exit_or_its_done_line(simclock, kind, life):
+    script, keys, events, reason, is_done = LIVES[life]
+    clients = shell(script, count=2, kind=kind, expect="warn", members={"c1": {"done": "^over$"}}) | keys
+    scenario = checked({"db": SERVER, "c": clients}, *events)
+    scenario["checks"] = {
+        f"{name} of {guest}": check | {"from": guest}
+        for name, check in [("metric", {"metric": "bad", "at_most": 0}), ("command", {"command": "true"})]
+        for guest in ("c0", "c1")
+    }
+    for name, found in findings(simclock, scenario).items():
+        is_heard = is_done if name.endswith("c1") else reason is None
+        assert found.startswith("passed" if is_heard else f"inconclusive: sh on {name[-2:]} {reason}"), name
+
+
+@both_kinds
+def test_a_done_line_speaks_only_for_the_process_that_printed_it(simclock, kind):
+    run = [["setsid", "-f", "sh", "-c", "sleep 0.1; echo over; sleep 9"], ["sh", "-c", WORK]]
+    guests = {"c": {"run": run, "kind": kind, "done": "over"}}
+    assert finding(simclock, checked(guests, at(1, "kill"))).startswith("inconclusive: sh on c " + CUT)
+    assert finding(simclock, checked(guests, at(3, "kill"))).startswith("passed")
+
+
+@both_kinds
+def test_all_that_a_client_printed_before_its_exit_counts(simclock, kind):
+    client = shell("yes fine | head -50000; echo stale", kind=kind)
+    assert finding(simclock, checked({"c": client}, {"when": {"completed": "c"}, "kill": "c"})).startswith("failed")
+
+
+LAST_THREAD = """
+#include <pthread.h>
+#include <unistd.h>
+static void* work(void* none) { return sleep(3), none; }
+int main(void) {
+  pthread_t thread;
+  if (fork() == 0 && pthread_create(&thread, 0, work, 0) == 0) pthread_exit(0);
+  sleep(1);
+}
+"""
+
+
+@both_kinds
+def test_a_child_lives_as_long_as_any_of_its_threads(simclock, kind):
+    guests = {"c": {"run": [compile_c(simclock, LAST_THREAD)], "kind": kind}}
+    assert ORPHANED in finding(simclock, checked(guests, at(2, "kill")))
+    assert finding(simclock, checked(guests, at(4, "kill"))).startswith("passed")
+
+
+LEADER = {"last_printed": "I lead", "among": "db"}
+OUTAGE = {"at": "1500ms", "kill": "db0", "for": "1s"}
+# The audit's keys, other events, and why it is unheard.
+AUDITS = {
+    "finishes": ({"at": "1s"}, [], None),
+    "goes to the leader": ({"at": "1s", "exec": LEADER}, [OUTAGE], None),
+    "goes to the leader and another": ({"at": "1s", "exec": [LEADER, "db0"]}, [OUTAGE], CUT),
+    "finds no leader": ({"at": "1s", "exec": LEADER | {"last_printed": "I rule"}}, [], NEVER),
+    "waits for ever": ({"when": {"printed": "loaded", "by": "db"}}, [], NEVER),
+    "is delayed past the end": ({"when": {"started": "db"}, "delay": "8950ms"}, [], NEVER),
+    "is due after the end": ({"at": "20s"}, [], NEVER),
+    "falls in an outage": ({"at": "2s"}, [OUTAGE], NEVER),
+    "falls in an outage once": ({"at": "2s", "every": "1s", "count": 3}, [OUTAGE], NEVER),
+    "is crashed": ({"at": "1s"}, [{"at": "1500ms", "crash": "db0", "for": "1s"}], CUT),
+    "is killed once it has reported": ({"at": "1s", "done": "over"}, [OUTAGE], None),
+    "hangs": ({"at": "1s", "command": "sh -c 'sleep 99'", "expect": "warn"}, [], RUNS),
+    "fails": ({"at": "1s", "command": "sh -c false", "expect": "warn"}, [], FAILED),
+    "is a chore": ({"at": "2s", "expect": "any"}, [OUTAGE], None),
+}
+
+
+@both_kinds
+@pytest.mark.parametrize("audit", AUDITS)
+def test_the_command_of_an_exec_must_be_heard(simclock, kind, audit):
+    keys, events, reason = AUDITS[audit]
+    db = shell("test {{index}} = 0 || echo I lead; sleep 99", expect="running", count=2, kind=kind)
+    event = {"exec": "db", "command": "sh -c 'echo over; sleep 1'"} | keys
+    found = finding(simclock, checked({"db": db, "c": shell("true")}, event, *events))
+    assert found.startswith(f"inconclusive: sh on db0 {reason}" if reason else "passed")
+
+
+def test_an_early_end_does_not_excuse_an_audit(simclock):
+    scenario = checked({"db": SERVER, "c": shell("sleep 1")}, at(2, "exec", command="sleep 1", expect="warn"))
+    assert finding(simclock, scenario | {"end_early": True}).startswith("inconclusive")
+    assert finding(simclock, scenario).startswith("passed")
+
+
+# The server's script, keys and events, and what is wrong with it.
+SERVERS = {
+    "is killed": ("sleep 99", {}, [at(1, "kill")], None),
+    "is crashed again and again": ("sleep 99", {}, [at(1, "crash", 1, every="2s", count=4)], None),
+    "is paused for good": ("sleep 99", {}, [at(1, "pause")], None),
+    "is stopped": ("exec sleep 99", {"stop": "2s"}, [], None),
+    "fails once": (ONCE % "exit 1" + "sleep 99", {"restart": "always"}, [], None),
+    "is killed before its start": ("sleep 99", {"start": "2s"}, [at(1, "kill")], "never started"),
+    "waits for ever": ("sleep 99", {"after": {"db": "completed"}}, [], "never started"),
+    "cannot recover": (ONCE % "sleep 99" + "exit 1", {"restart": "always"}, [at(2, "kill", 1)], "had ended of itself"),
+}
+
+
+@both_kinds
+@pytest.mark.parametrize("life", SERVERS)
+def test_a_server_must_have_started_and_not_be_left_failed(simclock, kind, life):
+    script, keys, events, fault = SERVERS[life]
+    guests = {"db": SERVER, "c": shell(script, expect="running", kind=kind, **keys), "client": shell("true")}
+    found = finding(simclock, checked(guests, *events))
+    assert found.startswith(f"inconclusive: the server sh on c {fault}" if fault else "passed")
+
+
+def draw_client(draw, name):
+    """Gives a client, its events, and whether it is heard. It reports at 2 s, and exits at 3 s."""
+    is_broken, has_done = draw.random() < 0.3, draw.random() < 0.5
+    script = f"trap true HUP; (echo {'stale' if is_broken else 'fine'}; sleep 2) | sed ''; echo over; sleep 1"
+    client = shell(script, expect="warn", kind=draw.choice(["process"] * 5 + ["vm"]))
+    client |= {"done": "^over$"} if has_done else {}
+    seconds = draw.choice([0.2, 2.2, 3.2]) + draw.random() * 0.6
+    now = f"{seconds * 1000:.0f}ms"
+    has_exited = seconds > 3
+    has_reported = has_exited or (seconds > 2 and has_done)
+    keys, event, is_heard = draw.choice(
+        [
+            ({"stop": now}, None, has_reported),
+            *(({}, {fault: name}, has_reported) for fault in ("kill", "crash", "pause")),
+            *(({}, {"signal": name, "with": signal}, has_reported) for signal in ("TERM", "KILL", "STOP")),
+            ({}, {"signal": name, "with": "HUP"}, has_exited or has_done),
+            ({}, {"pause": name, "for": "2s"}, True),
+            ({}, {"crash": name, "for": "1s"}, has_exited or has_done),
+            ({}, {"kill": name, "for": "1s"}, has_done),
+            ({}, {"kill": name, "for": f"{8000 - seconds * 1000:.0f}ms"}, False),
+        ]
+    )
+    return client | keys, [{"at": now} | event] if event else [], is_heard
+
+
+@pytest.mark.parametrize("seed", [4 * seed + more for seed in SEEDS for more in range(4)])
+def test_drawn_disturbances_neither_pass_a_broken_client_nor_fail_a_sound_one(simclock, seed):
+    draw = random.Random(seed)
+    clients = {f"c{number}": draw_client(draw, f"c{number}") for number in range(30)}
+    scenario = checked(
+        {name: client for name, (client, _, _) in clients.items()},
+        *(event for _, events, _ in clients.values() for event in events),
+    )
+    scenario["metrics"] = {name: {"from": name, "match": "stale", "reduce": "count"} for name in clients}
+    scenario["checks"] = {name: {"metric": name, "at_most": 0} for name in clients}
+    for name, found in findings(simclock, scenario, out=simclock.folder / "out").items():
+        client, events, is_heard = clients[name]
+        has_complained = "stale" in (simclock.folder / "out/guests" / name / "stdout").read_text()
+        assert found.startswith("failed" if has_complained else "passed" if is_heard else "inconclusive"), (
+            client,
+            events,
+        )
+        assert not (found.startswith("passed") and "stale" in client["run"][-1])
