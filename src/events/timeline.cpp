@@ -225,7 +225,11 @@ Outcome Timeline::follow(const GuestEvent& event) {
 GuestSettings Timeline::settings(const scenario::Scenario& scenario, GuestId guest) const {
   GuestSettings settings = scenario.guests[guest].first_settings();
   bool has_own_upload = scenario.guests[guest].unequal_uplink.has_value();
+  bool is_router_down = false;
   for (const uint32_t change : changes_) {
+    if (scenario.changes[change].sets(scenario::SettingsChange::kRouterDown)) {
+      is_router_down = scenario.changes[change].values.downlink.down;
+    }
     const Duration offset = settings.clock.offset;
     apply(scenario.changes[change], has_own_upload, settings);
     has_own_upload |= scenario.changes[change].sets("access.upload");
@@ -238,6 +242,8 @@ GuestSettings Timeline::settings(const scenario::Scenario& scenario, GuestId gue
     disk.is_spread_a_fault = disk.spread != first.spread;
     disk.are_stalls_a_fault = disk.stalls != first.stalls;
   }
+  settings.downlink.down |= is_router_down;
+  settings.uplink.down |= is_router_down;
   return settings;
 }
 

@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace simclock::network {
+namespace {
+
+bool applies_to(const scenario::Partition& partition, std::optional<PacketPorts> ports) {
+  return partition.ports.empty() || (ports && std::ranges::any_of(partition.ports, [&](scenario::PortRange range) {
+                                       return range.has(ports->source) || range.has(ports->destination);
+                                     }));
+}
+
+}  // namespace
 
 PartitionSides::PartitionSides(const scenario::Scenario& scenario)
     : container_networks(scenario.network.container_networks), end(kStart + scenario.duration) {
@@ -59,7 +68,7 @@ std::optional<uint32_t> Partitions::side_of(GuestId guest, const scenario::Parti
   return std::nullopt;
 }
 
-bool Partitions::separate(GuestId source, GuestId destination, Instant at) const {
+bool Partitions::separate(GuestId source, GuestId destination, std::optional<PacketPorts> ports, Instant at) const {
   if (!container_networks_.empty() &&
       scenario::are_apart(container_networks_[source], container_networks_[destination])) {
     return true;
@@ -71,7 +80,7 @@ bool Partitions::separate(GuestId source, GuestId destination, Instant at) const
     const scenario::Partition& partition = *membership.partition;
     // A pick may not be asked about early, and the asker has waited only for the partitions that both may be in.
     if (const auto [from, until] = span_of(partition);
-        at < from || at >= until ||
+        at < from || at >= until || !applies_to(partition, ports) ||
         std::ranges::count(by_guest_[destination], &partition, &Membership::partition) == 0) {
       return false;
     }

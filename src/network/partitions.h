@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "events/decisions.h"
+#include "network/packet_ports.h"
 #include "scenario/scenario.h"
 
 namespace simclock::network {
@@ -38,7 +39,7 @@ class Partitions {
 
   [[nodiscard]] bool empty() const { return by_guest_.empty() && container_networks_.empty(); }
   // If both guests may be in an open partition, the asker must have reached `at`.
-  [[nodiscard]] bool separate(GuestId source, GuestId destination, Instant at) const;
+  [[nodiscard]] bool separate(GuestId source, GuestId destination, std::optional<PacketPorts> ports, Instant at) const;
   // When it begins and ends, as far as is known.
   [[nodiscard]] std::pair<Instant, Instant> span_of(const scenario::Partition& partition) const;
   // Empty if it is on no side. The partition must have begun.

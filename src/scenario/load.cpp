@@ -1,6 +1,7 @@
 #include "scenario/load.h"
 
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include "base/secrets.h"
 #include "base/serialize.h"
@@ -41,6 +42,20 @@ void refuse_keys(const Scenario& scenario, const std::filesystem::path& file) {
                   file.string(), guest == scenario.guests.end() ? "the scenario" : "guest " + guest->name));
 }
 
+// By the text, since manifests often hold several documents or Helm's templates, which would be refused for that.
+void refuse_kubernetes_manifest(const std::string& text, const std::filesystem::path& file) {
+  const auto has_top_key = [&](const char* keys) {
+    return RE2::PartialMatch(
+        text, RE2(fmt::format(R"re((?m)(?:^(?:\xEF\xBB\xBF)?|(?:^|[{{,])\s*")(?:{})"?\s*:)re", keys), RE2::Latin1));
+  };
+  if (has_top_key("apiVersion") && has_top_key("kind") && !has_top_key("guests|services|include|general")) {
+    throw InputError(fmt::format(
+        "{}: this is a Kubernetes manifest, which simclock cannot run. Describe its pods as the `guests` of "
+        "a scenario, each with an `image`, or as the services of a Compose file",
+        file.string()));
+  }
+}
+
 Scenario read_document(const Document& document, const std::filesystem::path& file, const Overrides& overrides) {
   Scenario scenario =
       is_shadow_config(document) ? read_shadow_config(document, file) : read_native_scenario(document, file, overrides);
@@ -62,6 +77,7 @@ Scenario load_scenario(const std::filesystem::path& file, const Overrides& overr
 
 Scenario parse_scenario(const std::string& text, const std::filesystem::path& file, const Overrides& overrides) {
   const Budget budget;
+  refuse_kubernetes_manifest(text, file);
   if (compose::is_compose_file(text, file)) {
     const compose::Translation translation(text, file, overrides);
     Scenario scenario = read_document(translation.native(), file, overrides);

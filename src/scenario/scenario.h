@@ -87,6 +87,14 @@ struct LinkChange {
   SIMCLOCK_FIELDS(at, link, spec)
 };
 
+struct PortRange {
+  uint16_t first = 0;
+  uint16_t last = 0;
+
+  [[nodiscard]] bool has(uint16_t port) const { return first <= port && port <= last; }
+  SIMCLOCK_FIELDS(first, last)
+};
+
 // Drops the packets between guests on different sides that leave in [from, until): see docs/packets.md.
 struct Partition {
   Instant from;
@@ -99,8 +107,10 @@ struct Partition {
   // A pick and its side. The guest that it picks leaves any side that names it.
   std::vector<std::pair<PickId, uint32_t>> picked;
   Cued cued;
-  Duration length = kForever;  // If it has a cue. Both its instants are then kNever.
-  SIMCLOCK_FIELDS(from, until, sides, one_way, SinceFormat(3, picked), SinceFormat(5, cued), SinceFormat(5, length))
+  Duration length = kForever;    // If it has a cue. Both its instants are then kNever.
+  std::vector<PortRange> ports;  // If there are any, it drops only TCP and UDP packets from or to one of them.
+  SIMCLOCK_FIELDS(from, until, sides, one_way, SinceFormat(3, picked), SinceFormat(5, cued), SinceFormat(5, length),
+                  SinceFormat(10, ports))
 };
 
 // Traffic with no guests at one port. Link n has ports 2n, from a to b, and 2n + 1.
@@ -206,6 +216,8 @@ struct GuestMount {
   uint8_t disk = 0;          // If not 0, it is the whole of that disk.
 
   [[nodiscard]] bool in_memory() const { return kind == Kind::kInMemory; }
+  // Otherwise it keeps what it has when an event brings another image.
+  [[nodiscard]] bool follows_image() const { return kind == Kind::kWhatIsThere && volume.empty() && !is_copy; }
   SIMCLOCK_FIELDS(path, kind, source, volume, read_only, size, permissions, SinceFormat(7, image),
                   SinceFormat(8, is_copy), SinceFormat(10, disk))
 };
@@ -224,7 +236,7 @@ struct User {
 
 struct GuestEvent {
   // kRecover starts what a crash has killed, kRelease ends the wait of an `after`, and kMove, which every guest has,
-  // tells of a new address.
+  // tells of a new address. kRenew gives a guest that is off one of its Guest::renewals.
   enum class Kind : uint8_t {
     kKill,
     kStart,
@@ -239,13 +251,14 @@ struct GuestEvent {
     kRelease,
     kCorrupt,
     kMove,
+    kRenew,
   };
   Instant at;
   Kind kind = Kind::kKill;
   bool ends_one = false;  // It is the end of one `for`, so other kills or pauses still hold the guest.
   PickId pick = kNoPick;  // If there is one, the event happens only to the guests that it hits.
-  // The signal or address; the place in Scenario::changes, Scenario::corruptions or Guest::processes; or what a `for`
-  // shares with its end.
+  // The signal or address; the place in Scenario::changes, Scenario::corruptions, Guest::processes or Guest::renewals;
+  // or what a `for` shares with its end.
   uint32_t value = 0;
   Cued cued;
   uint32_t occurrence = kNoOccurrence;  // In Scenario::occurrences. The end of a `for` or an `after` has none.
@@ -272,11 +285,19 @@ struct Cpu {
   Model model = Model::kModelled;
   uint32_t cores = 1;
   uint32_t speed_thousandths = 1000;
-  uint32_t profile = 0;  // In Scenario::profiles.
+  uint32_t profile = 0;            // In Scenario::profiles.
+  uint32_t quota_thousandths = 0;  // So many cores' worth in each period. 0 is no limit.
+  Duration period = 100ms;
 
+  [[nodiscard]] Duration budget_for(uint32_t quota) const { return period * quota / 1000; }
+  // As a cgroup's file of that name has it.
+  [[nodiscard]] std::string as_cpu_max(Duration budget) const {
+    return (budget > 0ns ? std::to_string(budget / 1us) : "max") + " " + std::to_string(period / 1us);
+  }
   // Whether the guest's timings are the same on every run.
   [[nodiscard]] bool repeats() const { return model != Model::kMeasured; }
-  SIMCLOCK_FIELDS(model, SinceFormat(3, cores), SinceFormat(3, speed_thousandths), SinceFormat(3, profile))
+  SIMCLOCK_FIELDS(model, SinceFormat(3, cores), SinceFormat(3, speed_thousandths), SinceFormat(3, profile),
+                  SinceFormat(10, quota_thousandths), SinceFormat(10, period))
 };
 
 // Spells in which a disk does nothing, as an SSD has while it collects garbage. Each time is drawn from its range.
@@ -355,11 +376,13 @@ struct GuestSettings {
   uint32_t speed_thousandths = 0;
   NameService dns;
   std::vector<NamedDisk> disks;  // In a SettingsChange, only those that it names.
+  uint32_t quota_thousandths = 0;
 
   [[nodiscard]] const Disk& disk_numbered(size_t number) const {
     return number == 0 ? disk : disks[number - 1].settings;
   }
-  SIMCLOCK_FIELDS(disk, downlink, uplink, clock, speed_thousandths, SinceFormat(5, dns), SinceFormat(10, disks))
+  SIMCLOCK_FIELDS(disk, downlink, uplink, clock, speed_thousandths, SinceFormat(5, dns), SinceFormat(10, disks),
+                  SinceFormat(10, quota_thousandths))
 };
 
 struct SettingsChange {
@@ -367,6 +390,8 @@ struct SettingsChange {
   static constexpr std::string_view kQueuedToo = "access.queued_too";
   // Likewise: its bandwidth leaves an `upload` alone that has been given. In runs of 0.9.0 and earlier it did not.
   static constexpr std::string_view kSparesUpload = "access.spares_upload";
+  // The only key of a `router` event's change: `downlink.down` tells whether the guest's router is down.
+  static constexpr std::string_view kRouterDown = "access.router_down";
 
   std::vector<std::string> keys;  // Those of `values` that count, such as disk.errors.
   GuestSettings values;
@@ -383,6 +408,21 @@ struct Corruption {
   uint64_t seed = 0;  // From `fault_seed`. All the event's guests share it.
   SIMCLOCK_FIELDS(files, bits, seed)
 };
+
+// What an event replaces while a guest is off: its programs, some of its disks, or both.
+struct Renewal {
+  // The guest's own, each in its place, with other commands. With none, the programs and the image stay as they are.
+  std::vector<Process> processes;
+  std::string image;
+  std::vector<uint32_t> emptied_disks;  // By number.
+  std::string text;                     // For people.
+
+  [[nodiscard]] bool has_programs() const { return !processes.empty(); }
+  SIMCLOCK_FIELDS(processes, image, emptied_disks, text)
+};
+
+// Which programs a guest has: 0 for its first, and otherwise 1 more than the place of the renewal that brought them.
+using Version = uint32_t;
 
 struct Guest {
   std::string name;
@@ -435,7 +475,14 @@ struct Guest {
   std::optional<Container> container;
   bool is_optional = false;  // Some guest waits for it, but goes on if it fails.
   std::vector<NamedDisk> disks;
+  std::vector<Renewal> renewals;
 
+  [[nodiscard]] const std::string& image_in(Version version) const {
+    return version == 0 ? image : renewals[version - 1].image;
+  }
+  [[nodiscard]] const std::vector<Process>& processes_in(Version version) const {
+    return version == 0 ? processes : renewals[version - 1].processes;
+  }
   [[nodiscard]] size_t disk_count() const { return 1 + disks.size(); }
   [[nodiscard]] const Disk& disk_numbered(size_t number) const {
     return number == 0 ? disk : disks[number - 1].settings;
@@ -444,7 +491,7 @@ struct Guest {
   [[nodiscard]] const std::string& host_name() const { return hostname.empty() ? name : hostname; }
   [[nodiscard]] ScopedNames scoped_names() const { return container ? container->names : ScopedNames{}; }
   [[nodiscard]] GuestSettings first_settings() const {
-    return {disk, access, uplink(), clock, cpu.speed_thousandths, dns, disks};
+    return {disk, access, uplink(), clock, cpu.speed_thousandths, dns, disks, cpu.quota_thousandths};
   }
   void set_upload_bandwidth(Bandwidth upload) {
     unequal_uplink = access;
@@ -457,7 +504,7 @@ struct Guest {
                   SinceFormat(5, gives_signs), SinceFormat(5, hostname), SinceFormat(5, aliases),
                   SinceFormat(5, own_names), SinceFormat(5, later_addresses), SinceFormat(5, dns),
                   SinceFormat(6, is_drawn_from), SinceFormat(6, reports_assertions), SinceFormat(7, container),
-                  SinceFormat(7, is_optional), SinceFormat(10, disks))
+                  SinceFormat(7, is_optional), SinceFormat(10, disks), SinceFormat(10, renewals))
 };
 
 // One file that is sent to the hosts. A folder is listed too, before what it holds.

@@ -74,6 +74,14 @@ struct Pick {
 
 inline constexpr uint32_t kNoOccurrence = ~uint32_t{0};
 
+// What a `router` event does, for those who tell of it. The run follows the changes of its links and its guests' links.
+struct RouterChange {
+  std::vector<uint32_t> routers;
+  bool down = true;
+  Duration length = kForever;
+  SIMCLOCK_FIELDS(routers, down, length)
+};
+
 // One copy of an event of the scenario, however many guests or links it names. A run tells of each that it has missed.
 struct Occurrence {
   Instant at;
@@ -82,7 +90,8 @@ struct Occurrence {
   std::vector<PickId> picks;
   // Those of its guests that an earlier kill or pause is certain to hold. The two are merged, so they get no event.
   std::vector<GuestId> held_already;
-  SIMCLOCK_FIELDS(at, cued, action, picks, held_already)
+  RouterChange router_change;  // With no routers for any other action.
+  SIMCLOCK_FIELDS(at, cued, action, picks, held_already, SinceFormat(10, router_change))
 };
 
 // The links that events with a cue change. Which changes overlap depends on when the cues fall, so every state that any

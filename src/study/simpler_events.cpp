@@ -83,6 +83,13 @@ class Narrower {
       if (entry.key == "partition") {
         add_cuts(entry.children.size() > 2 ? entry.children : Nodes{}, Kind::kList);
         for_each_child(entry, [&](const DocumentNode& side) { visit_targets(side); });
+      } else if (entry.key == "router" || entry.key == "ports") {
+        const DocumentNode* drawn = entry.kind == Kind::kMap ? entry.find("drawn") : nullptr;
+        drawn != nullptr ? for_each_child(entry,
+                                          [&](const DocumentNode& each) {
+                                            add_cuts(&each == drawn ? each.children : Nodes{}, Kind::kList);
+                                          })
+                         : add_cuts(entry.children, Kind::kList);
       } else if (entry.key == "set") {
         visit_settings(entry);
       } else if (std::ranges::count(kActions, entry.key) > 0) {

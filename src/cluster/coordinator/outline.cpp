@@ -232,7 +232,7 @@ class Outliner {
   void add_partitions() {
     for (const scenario::Partition& partition : scenario_.network.partitions) {
       Happening edge{partition.from, partition.cued,
-                     hash_of(partition.from, partition.cued.delay, partition.sides, partition.one_way),
+                     hash_of(partition.from, partition.cued.delay, partition.sides, partition.one_way, partition.ports),
                      hash_of(partition.picked)};
       happenings_.push_back(edge);
       if (partition.cued ? partition.length != kForever : partition.until != kNever) {

@@ -141,7 +141,8 @@ void Forwarder::set_off() {
 [[gnu::always_inline]] inline void Forwarder::leave_guest(uint32_t uplink, OwnedTransit packet,
                                                           const network::Port::Outcome& outcome) {
   if (!partitions_.empty() && outcome.fate != Fate::kSenderOff &&
-      partitions_.separate(packet->source, layout_.order.guests[packet->destination], outcome.left)) {
+      partitions_.separate(packet->source, layout_.order.guests[packet->destination],
+                           network::ports_of(packet->bytes()), outcome.left)) {
     packet->drop(Fate::kPartition, outcome.left);
   }
   const Instant now = packet->at;
@@ -241,8 +242,9 @@ void Forwarder::hand_over(OwnedTransit packet) {
   if (!packet->dropped()) {
     foreseen_until_ = std::max(foreseen_until_, packet->at);
     // Only the guests' own ports wait for the news of partitions, so all the waits on the way are judged here.
-    if (packet->waited > 0ns && partitions_.separate(packet->source, layout_.order.guests[packet->destination],
-                                                     packet->sent + packet->waited)) {
+    if (!partitions_.empty() && packet->waited > 0ns &&
+        partitions_.separate(packet->source, layout_.order.guests[packet->destination],
+                             network::ports_of(packet->bytes()), packet->sent + packet->waited)) {
       packet->drop(Fate::kPartition, packet->at);
     }
   }

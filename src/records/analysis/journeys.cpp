@@ -128,6 +128,7 @@ class Replay {
     std::optional<PortId> expires_at;
     Fate expires_as = Fate::kTtlExpired;
     uint16_t spacers = 0;
+    std::optional<network::PacketPorts> ports;
 
     // As network::Transit::tie_order.
     bool operator>(const Moving& other) const {
@@ -150,6 +151,7 @@ class Replay {
     Moving packet{sent.sent,   id,     sent.source,      sent.sent,
                   launched_++, 0ns,    sent.destination, network::flow_hash(sent.bytes, scenario_.seed),
                   sent.size,   nullptr};
+    packet.ports = network::ports_of(sent.bytes);
     // Before version 5, a packet that had a route was recorded as having none if its TTL ran out.
     if (sent.fate == Fate::kTtlExpired || (sent.fate == Fate::kNoRoute && settles_at_once_ && !lacks_turns_)) {
       packet.expires_at = sent.dropped_at;
@@ -220,7 +222,7 @@ class Replay {
       return Fate::kNoRoute;
     }
     const Instant judged_at = settles_at_once_ ? packet.sent : packet.sent + packet.waited;
-    return (is_first || is_last) && partitions_.separate(packet.source, packet.destination, judged_at)
+    return (is_first || is_last) && partitions_.separate(packet.source, packet.destination, packet.ports, judged_at)
                ? Fate::kPartition
                : fate;
   }

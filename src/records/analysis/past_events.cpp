@@ -60,7 +60,9 @@ void add_guest_events(const Scenario& scenario, const std::vector<PastOutcome>& 
   std::map<Order, std::vector<GuestId>> together;
   std::map<GuestId, Order> last;
   for (const PastOutcome& outcome : outcomes) {
-    if (!has_changed_its_guest(scenario, outcome)) {
+    if (!has_changed_its_guest(scenario, outcome) ||
+        (outcome.event.changes_settings() &&
+         scenario.changes[outcome.event.value].sets(scenario::SettingsChange::kRouterDown))) {
       continue;
     }
     GuestEvent event = outcome.event;
@@ -85,6 +87,15 @@ void add_guest_events(const Scenario& scenario, const std::vector<PastOutcome>& 
   }
 }
 
+std::string describe_ports(const std::vector<scenario::PortRange>& ranges) {
+  std::string text;
+  for (const auto [first, last] : ranges) {
+    text += fmt::format(", {}{}", !text.empty() ? "" : ranges.size() == 1 && first == last ? "port " : "ports ", first);
+    text += first == last ? "" : fmt::format("-{}", last);
+  }
+  return text;
+}
+
 void add_partitions(const Scenario& scenario, const events::Decisions& decisions, std::vector<PastEvent>& past) {
   const network::PartitionSides all_sides(scenario);
   const network::Partitions partitions(all_sides, decisions);
@@ -100,7 +111,7 @@ void add_partitions(const Scenario& scenario, const events::Decisions& decisions
       all.insert(all.end(), side.begin(), side.end());
       lists.push_back(list_of(scenario, side));
     }
-    const std::string what = fmt::format("{}", fmt::join(lists, " | "));
+    const std::string what = fmt::format("{}{}", fmt::join(lists, " | "), describe_ports(partition.ports));
     past.push_back({partitions.span_of(partition).first, "partition", all,
                     (partition.one_way ? "One-way partition: " : "Partition: ") + what, sides});
     past.push_back({partitions.span_of(partition).second, "heal", all, "Partition healed: " + what, sides});
@@ -120,6 +131,25 @@ std::string describe_further_settings(const scenario::LinkSpec& spec, const scen
     parts.push_back("queue " + size_of(spec.queue));
   }
   return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+void add_router_changes(const Scenario& scenario, const events::Decisions& decisions, std::vector<PastEvent>& past) {
+  for (const scenario::Occurrence& occurrence : scenario.occurrences) {
+    const scenario::RouterChange& change = occurrence.router_change;
+    const Instant at = decisions.instant_of(occurrence.at, occurrence.cued);
+    for (const scenario::RouterId router : change.routers) {
+      std::vector<GuestId> guests;
+      for (GuestId guest = 0; guest < scenario.guests.size(); ++guest) {
+        if (scenario.guests[guest].router == router) {
+          guests.push_back(guest);
+        }
+      }
+      const std::string what = fmt::format("down={} on the router {}{}", change.down, scenario.network.routers[router],
+                                           guests.empty() ? "" : ", that of " + list_of(scenario, guests));
+      past.push_back({at, "router", guests, "Set " + what});
+      past.push_back({at + std::min(change.length, kNever - at), "unset", guests, "Undid " + what});
+    }
+  }
 }
 
 void add_link_changes(const scenario::Network& network, const events::Decisions& decisions,
@@ -202,6 +232,7 @@ std::vector<PastEvent> past_events(const SavedRun& run, const History& history) 
   // The summaries of earlier releases have that order, and are audited against this list.
   add_guest_events(scenario, history.outcomes, run.segment_version() < kVersionWithTimedDrops, past);
   add_partitions(scenario, decisions, past);
+  add_router_changes(scenario, decisions, past);
   add_link_changes(scenario.network, decisions, past);
   add_empty_picks(scenario, decisions, past);
   past.insert(past.end(), history.restarts.begin(), history.restarts.end());

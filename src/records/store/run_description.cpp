@@ -255,6 +255,9 @@ Json network_json(const Network& network) {
     if (partition.length != kForever) {
       partitions.back()["length_ns"] = partition.length.count();
     }
+    for (const auto [first, last] : partition.ports) {
+      partitions.back()["ports"].push_back({first, last});
+    }
     if (!partition.picked.empty()) {
       partitions.back()["picked"] = partition.picked;
     }
@@ -298,6 +301,10 @@ Network network_from(const Json& json, const Scenario& run) {
   const size_t routers = network.routers.size();
   require(std::ranges::all_of(run.guests, [&](const auto& guest) { return guest.router < routers; }),
           "a guest's router is not there");
+  for (const scenario::Occurrence& occurrence : run.occurrences) {
+    require(std::ranges::all_of(occurrence.router_change.routers, [&](uint32_t router) { return router < routers; }),
+            "an event's router is not there");
+  }
   for (const Json& spec : json.at("specs")) {
     network.specs.push_back(spec_from(spec));
   }
@@ -334,6 +341,9 @@ Network network_from(const Json& json, const Scenario& run) {
     scenario::Partition& added = network.partitions.back();
     added.cued = cued_from(partition, run);
     added.length = partition.contains("length_ns") ? duration_from(partition.at("length_ns")) : kForever;
+    for (const Json& range : partition.value("ports", Json::array())) {
+      added.ports.push_back({range.at(0), range.at(1)});
+    }
     for (const auto& side : added.sides) {
       require(std::ranges::all_of(side, [&](GuestId guest) { return guest < run.guests.size(); }),
               "a partition's guest is not there");
@@ -382,6 +392,12 @@ void add_picks_and_changes(const Scenario& scenario, Json& json) {
                                    {"picks", occurrence.picks},
                                    {"held_already", occurrence.held_already}});
     add_cue(occurrence.cued, json["occurrences"].back());
+    if (const scenario::RouterChange& change = occurrence.router_change; !change.routers.empty()) {
+      json["occurrences"].back().update({{"routers", change.routers}, {"down", change.down}});
+      if (change.length != kForever) {
+        json["occurrences"].back()["length_ns"] = change.length.count();
+      }
+    }
   }
   for (const scenario::SettingsChange& change : scenario.changes) {
     json["changes"].push_back({{"text", change.text},
@@ -419,6 +435,11 @@ void read_picks_and_changes(const Json& json, size_t guests, Scenario& run) {
     run.occurrences.push_back({instant_from(occurrence.at("at_ns")), cued_from(occurrence, run),
                                occurrence.at("action"), indexes_from(occurrence.at("picks"), run.picks.size()),
                                indexes_from(occurrence.at("held_already"), guests)});
+    if (occurrence.contains("routers")) {
+      run.occurrences.back().router_change = {
+          occurrence.at("routers"), occurrence.at("down"),
+          occurrence.contains("length_ns") ? duration_from(occurrence.at("length_ns")) : kForever};
+    }
   }
   for (const Json& change : json.value("changes", Json::array())) {
     run.changes.push_back({change.at("keys"),

@@ -33,18 +33,25 @@ class LinkState {
   void take(const Step& step) {
     for (size_t index = 0; index < directions_.size(); ++index) {
       for (const LinkFault* fault : step.beginning) {
-        if (fault->directions[index]) {
+        if (fault->end == index) {
+          routers_[index].begin(*fault);
+        } else if (!fault->end && fault->directions[index]) {
           directions_[index].begin(*fault);
         }
       }
-      std::erase_if(directions_[index].temporary,
-                    [&](const auto& fault) { return std::ranges::count(step.ending, fault.first) > 0; });
+      for (Layers* layers : {&directions_[index], &routers_[index]}) {
+        std::erase_if(layers->temporary,
+                      [&](const auto& fault) { return std::ranges::count(step.ending, fault.first) > 0; });
+      }
     }
   }
 
   [[nodiscard]] std::array<LinkSpec, 2> specs(LinkId link, const Network& network) const {
     const auto towards = [&](uint32_t direction) {
-      return directions_[direction].settings().applied_to(network.spec_towards(network.links[link].spec, direction));
+      LinkSpec spec =
+          directions_[direction].settings().applied_to(network.spec_towards(network.links[link].spec, direction));
+      spec.down |= routers_[0].settings().down == true || routers_[1].settings().down == true;
+      return spec;
     };
     return {towards(0), towards(1)};
   }
@@ -52,7 +59,7 @@ class LinkState {
   bool operator==(const LinkState&) const = default;
 
  private:
-  struct Direction {
+  struct Layers {
     LinkPatch lasting;
     std::vector<std::pair<const LinkFault*, LinkPatch>> temporary;
 
@@ -75,10 +82,11 @@ class LinkState {
       return all;
     }
 
-    bool operator==(const Direction&) const = default;
+    bool operator==(const Layers&) const = default;
   };
 
-  std::array<Direction, 2> directions_;
+  std::array<Layers, 2> directions_;
+  std::array<Layers, 2> routers_;
 };
 
 // Takes the tracks' steps in every order, breadth first.

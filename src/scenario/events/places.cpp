@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "scenario/document/budget.h"
@@ -55,6 +56,12 @@ Places read_places(const Field& field, const Topology& topology, Random& random,
     }
   }
   return {{routers.begin(), routers.end()}, {drawn_from.begin(), drawn_from.end()}};
+}
+
+Places draw_any_router(const Topology& topology, Random& random) {
+  std::vector<RouterId> all(topology.network().routers.size());
+  std::iota(all.begin(), all.end(), 0);
+  return {{all[random.below(all.size())]}, all};
 }
 
 }  // namespace simclock::scenario

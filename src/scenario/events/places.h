@@ -20,4 +20,6 @@ struct Places {
 Places read_places(const Field& field, const Topology& topology, Random& random,
                    const std::function<bool(RouterId)>& may_draw, std::string_view what);
 
+Places draw_any_router(const Topology& topology, Random& random);
+
 }  // namespace simclock::scenario

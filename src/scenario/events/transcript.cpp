@@ -40,6 +40,14 @@ DocumentNode Transcript::node_for(const std::string& key, const Targets& targets
   return std::move(list.children.front());
 }
 
+DocumentNode Transcript::node_for_routers(const std::string& key, const std::vector<RouterId>& routers) const {
+  DocumentNode list = list_of_nodes(key);
+  for (const RouterId router : routers) {
+    list.children.push_back(literal_node("", scenario_.network.routers[router]));
+  }
+  return list;
+}
+
 DocumentNode Transcript::copy_of(const Field& field) {
   if (!field.is_map() && !field.is_list()) {
     return literal_node(field.key(), field.text());

@@ -15,6 +15,8 @@ class Transcript {
   Transcript(const GuestList& guest_list, const Scenario& scenario) : guest_list_(guest_list), scenario_(scenario) {}
 
   [[nodiscard]] DocumentNode node_for(const std::string& key, const Targets& targets) const;
+  // Always a list, since a router may be called `any`.
+  [[nodiscard]] DocumentNode node_for_routers(const std::string& key, const std::vector<RouterId>& routers) const;
   // With its templates expanded.
   static DocumentNode copy_of(const Field& field);
   // The same for a command, in which {{name}} and {{ip}} stay.

@@ -221,6 +221,17 @@ std::vector<Path> Topology::paths_between(const std::string& a, const std::strin
   return paths;
 }
 
+const std::vector<LinkId>& Topology::links_of(RouterId router) {
+  if (links_by_router_.empty()) {
+    links_by_router_.resize(network_.routers.size());
+    for (LinkId link = 0; link < network_.links.size(); ++link) {
+      links_by_router_[network_.links[link].a].push_back(link);
+      links_by_router_[network_.links[link].b].push_back(link);
+    }
+  }
+  return links_by_router_[router];
+}
+
 std::vector<RouterId> Topology::components() const {
   boost::disjoint_sets_with_storage<> sets(network_.routers.size());
   for (const Link& link : network_.links) {

@@ -57,6 +57,8 @@ class Topology {
   [[nodiscard]] std::string only_place() const;
   // At least one.
   std::vector<Path> paths_between(const std::string& a, const std::string& b);
+  // Only once all links are there.
+  const std::vector<LinkId>& links_of(RouterId router);
   // For each router, a number that it shares with those that it can reach.
   [[nodiscard]] std::vector<RouterId> components() const;
 
@@ -73,6 +75,7 @@ class Topology {
   std::map<std::string, std::string> ambiguous_;
   std::multimap<Ends, Path> long_paths_;
   std::vector<std::pair<Ends, LinkId>> links_by_ends_;  // Sorted; made when an event first names a link.
+  std::vector<std::vector<LinkId>> links_by_router_;    // Made when one first names a router.
 };
 
 }  // namespace simclock::scenario

@@ -38,6 +38,11 @@ EVENTS = {
     "link": [LATE | {"link": ["a", "b"], "set": {"down": True}}, LATE | {"link": ["c", "d"], "set": {"loss": "50%"}}],
     "any link": [LATE | {"link": "any", "set": {"loss": "30%..70%"}}, LATE | {"link": "any", "set": {"down": True}}],
     "any access": [LATE | {"guest": {"any": ["db", "far"]}, "set": {"access": {"loss": "30%", "bandwidth": "1Gbps"}}}],
+    "rack and ports": [
+        LATE | {"kill": {"at": {"any": ["a", "d"]}}},
+        LATE | {"partition": [{"at": "a"}, "far"], "ports": 7},
+    ],
+    "router": [LATE | {"router": "any", "set": {"down": True}}, LATE | {"router": "a", "set": {"down": True}}],
     "corrupt": [
         {"at": "1s..1.1s", "corrupt": {"any": "db"}, "files": "log"},
         {"at": "1.2s", "for": "9ms", "kill": "db"},

@@ -67,12 +67,16 @@ def guests(chance, places):
     }
 
 
-def event(chance, network):
+def event(chance, network, places):
     ends = chance.choice(network["links"])["between"]
     change = chance.choice([{"down": True}, {"latency": "40us"}, {"bandwidth": "100Mbps"}, {"loss": "5%"}])
     anyone = {"any": chance.choice(["db", "sink", "web", "sender"])}
     actions = [{"link": ends, "set": change}] * 3 + [{"kill": anyone}, {"pause": anyone}]
     actions.append({"partition": [anyone, ["load", "visitor", "pinger"]]})
+    place = chance.choice(places)
+    rack = {"at": {"any": "*"}, "among": ["db", "sink", "web", "sender"]}
+    actions += [{"router": {"any": place}, "set": {"down": True}}, {"kill": rack}]
+    actions.append({"partition": [rack, ["load", "visitor"]], "ports": [6379, "1-1023"]})
     return {"at": f"100ms..{DURATION_MS}ms", "for": "10ms..300ms", **chance.choice(actions)}
 
 
@@ -84,5 +88,5 @@ def draw_scenario(chance):
         "window": chance.choice(["0", "0", "70us", "1ms"]),
         "network": network,
         "guests": guests(chance, places),
-        "events": [event(chance, network) for _ in range(chance.randint(0, 8))],
+        "events": [event(chance, network, places) for _ in range(chance.randint(0, 8))],
     }

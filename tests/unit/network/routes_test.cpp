@@ -270,12 +270,12 @@ TEST(Partitions, SeparateOnlyDifferentSidesWhileInForce) {
   const events::Decisions decisions(sketch.scenario, {});
   const PartitionSides sides(sketch.scenario);
   const Partitions partitions(sides, decisions);
-  EXPECT_TRUE(partitions.separate(2, 0, at_ns(10)));
-  EXPECT_FALSE(partitions.separate(2, 0, at_ns(20)));
-  EXPECT_FALSE(partitions.separate(1, 2, at_ns(15)));
-  EXPECT_FALSE(partitions.separate(3, 0, at_ns(15)));
-  EXPECT_TRUE(partitions.separate(0, 1, at_ns(30)));
-  EXPECT_FALSE(partitions.separate(1, 0, at_ns(30)));
+  EXPECT_TRUE(partitions.separate(2, 0, std::nullopt, at_ns(10)));
+  EXPECT_FALSE(partitions.separate(2, 0, std::nullopt, at_ns(20)));
+  EXPECT_FALSE(partitions.separate(1, 2, std::nullopt, at_ns(15)));
+  EXPECT_FALSE(partitions.separate(3, 0, std::nullopt, at_ns(15)));
+  EXPECT_TRUE(partitions.separate(0, 1, std::nullopt, at_ns(30)));
+  EXPECT_FALSE(partitions.separate(1, 0, std::nullopt, at_ns(30)));
 }
 
 }  // namespace

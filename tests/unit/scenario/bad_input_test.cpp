@@ -106,5 +106,16 @@ TEST(BadInput, ScriptsThatCannotStartAreRefused) {
   EXPECT_EQ(error("#! /usr/bin/env sh\n"), "");
 }
 
+TEST(BadInput, AKubernetesManifestIsNamedForWhatItIs) {
+  for (const std::string manifest :
+       {"apiVersion: apps/v1\nkind: Deployment\nspec: {}\n",
+        "---\nkind: Service\r\napiVersion: v1\r\n---\napiVersion: v1\nkind: Pod\n",
+        "{{- if .Values.on }}\napiVersion: v1\nkind: Pod\n{{- end }}\n", R"({"apiVersion": "v1", "kind": "Pod"})"}) {
+    EXPECT_THAT(Folder().error(manifest), testing::HasSubstr("this is a Kubernetes manifest"));
+  }
+  const std::string holder = R"(guests: {g: {run: sleep 1, env: {POD: '{"apiVersion": "v1", "kind": "Pod"}'}}})";
+  EXPECT_EQ(Folder().load(kHeader + holder).guests.size(), 1);
+}
+
 }  // namespace
 }  // namespace simclock::scenario

@@ -1,6 +1,5 @@
 #include <set>
 
-#include "base/serialize.h"
 #include "unit/scenario/folder.h"
 #include "unit/scenario/meaning.h"
 
@@ -80,6 +79,16 @@ TEST(Racks, MistakesAreNamed) {
   EXPECT_THAT(error("{at: 1s, kill: {at: {any: dc, count: 4}}}"), HasSubstr("cannot draw 4 from 3 routers"));
   EXPECT_THAT(error("{at: 1s, partition: [{at: dc.leaf1}, {at: dc.leaf1}]}"), HasSubstr("db1 is on two sides"));
   EXPECT_THAT(error("{at: 1s, partition: [{at: dc.leaf1}, db1]}"), HasSubstr("db1 is on two sides"));
+  EXPECT_THAT(error("{at: 1s, router: dc.spine0, set: {loss: 1%}}"), HasSubstr("unknown key 'loss'"));
+  EXPECT_THAT(error("{at: 1s, router: [], set: {down: true}}"), HasSubstr("it names no router"));
+  EXPECT_THAT(error("{at: 1s, kill: db, ports: 80}"), HasSubstr("'ports' cannot be combined with 'kill'"));
+  for (const auto& [ports, complaint] : {std::pair{"[]", "at least one port"},
+                                         {"0", "from 1 to 65535"},
+                                         {"1-65536", "from 1 to 65535"},
+                                         {"9-8", "ends before"},
+                                         {"8..9", "hyphen"}}) {
+    EXPECT_THAT(error(std::string("{at: 1s, partition: [db, client], ports: ") + ports + "}"), HasSubstr(complaint));
+  }
   EXPECT_THAT(error("{at: 1s, link: [dc.leaf0, dc], set: {down: true}}"),
               HasSubstr("'dc' is a whole fabric, so name one of its routers, such as 'dc.spine0'"));
 }
