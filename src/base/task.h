@@ -14,6 +14,7 @@ enum class Task : uint8_t {
   kTranslating,  // Their code, when it is first reached.
   kPricing,      // Observing that code and counting its pages, for the CPU model.
   kSwitching,    // From one of the worker's host processes to another.
+  kHostFiles,    // Reading all of a host's file, which takes as long as it is large, and moves no clock.
   kVms,
   kNetwork,
   kRecords,

@@ -18,7 +18,9 @@
 | Java's `src.zip`, 53 MB | 0.32 | 0.92 |
 | Linux's source, 152 MB of xz | 0.59 | 11.7 |
 
-The digests stayed the same, and the last run passed with `--host-timeout 2s`. Each worker pays this once in each epoch, and only for archives that its guests open. A note in each host's cache, under the file's checksum, would
+The digests stayed the same, and the last run passed with `--host-timeout 2s`. With `--stuck-timeout 3s`, though, our first version called its guest stuck, and a beat of the worker's pulse from inside the search crashed, since a guest's forked process does not map that memory.
+So the worker shows this work as a task of its own, `host_files`, which the watchdog does not count.
+Each worker pays this once in each epoch, and only for archives that its guests open. A note in each host's cache, under the file's checksum, would
 make it once for each machine. We did not build that, since a worker writes nothing outside its run's folder, and no known workload opens so large an archive.
 
 **What is left:** a compressed file within a compressed file is still searched only at its start, since the unpackers read from memory. No search can find a key that is encrypted. Only keeping the key in a file that

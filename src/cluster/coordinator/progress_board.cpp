@@ -36,7 +36,7 @@ void ProgressBoard::update(HostId host, const engine::HostProgress& progress, bo
     if (worker.last && news.host_delays != worker.last->host_delays) {
       worker.delayed_until = now + kDelayLasts;
     }
-    const bool is_still = same_grant && news.pulse == worker.last->pulse;
+    const bool is_still = same_grant && news.pulse == worker.last->pulse && news.task != Task::kHostFiles;
     worker.clock_still_for = is_still ? worker.clock_still_for + gap : 0s;
     if (worker.last) {
       clocks_.extract(worker.last->clock);

@@ -35,9 +35,9 @@ WallTimeUse WallTimeUse::abridged(size_t most_guests) const {
 }
 
 std::string cause_name(Task task) {
-  static constexpr std::array kNames{"starting",  "programs",     "kernel",      "translating", "pricing",
-                                     "switching", "vms",          "network",     "records",     "checkpoints",
-                                     "finishing", "keeping_step", "other_hosts", "coordinator", "recovering"};
+  static constexpr std::array kNames{
+      "starting", "programs", "kernel",      "translating", "pricing",      "switching",   "host_files",  "vms",
+      "network",  "records",  "checkpoints", "finishing",   "keeping_step", "other_hosts", "coordinator", "recovering"};
   static_assert(kNames.size() == static_cast<size_t>(Task::kRecovering) + 1);
   return kNames.at(static_cast<size_t>(task));
 }

@@ -130,6 +130,11 @@ def test_a_key_is_known_deep_in_an_archive_of_the_hosts(simclock, shared, vm_ker
     assert output_of(simclock, {"kind": kind, "run": ["sh", "-c", script]}).split() == ["closed", "open"]
 
 
+def test_a_guest_is_not_called_stuck_while_its_hosts_archive_is_searched(simclock, shared):
+    (shared / "archive").write_bytes(bz2.compress(os.urandom(800_000)) * 100)
+    simclock.run(alone(run=f"head -c 1 {shared}/archive"), stuck_timeout="2s")
+
+
 def test_an_agents_runs_are_not_sent(simclock):
     (project := simclock.folder / "project").mkdir()
     cluster = start_cluster(simclock, project)

@@ -9,6 +9,7 @@
 
 #include "base/hash.h"
 #include "base/secrets.h"
+#include "base/task.h"
 #include "guest/host_view.h"
 #include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/storage/host_io.h"
@@ -81,6 +82,7 @@ int HostFile::try_to_open() const {
 }
 
 std::string HostFile::survey(uint64_t size, bool bundled) {
+  const Doing doing(Task::kHostFiles);
   const auto close_to_guests = [&] {
     note_contents(Sighting::kClosed, bundled);
     return std::string(Sighting::kClosed);
