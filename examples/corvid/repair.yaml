@@ -42,8 +42,9 @@ guests:
     count: "{{osds}}"
     at: "dc.leaf{{index % racks}}"
     cpu: {cores: 2}
-    workdir: /tmp/osd
-    env: {CEPH_ARGS: --bluestore-block-size=2G --bluestore-cache-autotune=false --bluestore-cache-size=64M}
+    disks:
+      data: {device: /dev/sdb, size: 2GiB, like: ssd, cache: "{{megabytes / 4}}MiB"}
+    env: {CEPH_ARGS: --bluestore-block-path=/dev/sdb --bluestore-cache-autotune=false --bluestore-cache-size=64M}
     after: [register]
     run: >-
       sh -c 'mkdir /var/lib/ceph/osd/ceph-{{index}} &&
