@@ -80,6 +80,15 @@ def ceph(options: Options) -> Figures:
         return whole_figures(results)
 
 
+def slowdown_while_data_moves(results: Results, lost: float, out: float, healed: float) -> float:
+    """Over the spans with three times the packets of the seconds before the loss. Ceph repairs in bursts, and says late
+    that it has healed."""
+    span, calm = 0.25, results.rate("packets", lost - 5, lost)
+    starts = [out + number * span for number in range(int((healed - out) / span))]
+    busy = [start for start in starts if results.rate("packets", start, start + span) > 3 * calm]
+    return statistics.mean(results.rate("wall_seconds", start, start + span) for start in busy)
+
+
 def repair(options: Options) -> Figures:
     """At its small size, with the same image. `--set vars.osds=600` gives the full size."""
     with experiment("corvid/repair.yaml", [*setting("vars.osds=120"), *hosts(options, ONE_MACHINE)]) as results:
@@ -88,7 +97,7 @@ def repair(options: Options) -> Figures:
         out, healed = lost + metrics["out_s"], lost + metrics["healed_s"]
         slowdowns = {
             "slowdown from the rack's loss until healed": results.rate("wall_seconds", lost, healed),
-            "slowdown while data moves": results.rate("wall_seconds", out, healed),
+            "slowdown while data moves": slowdown_while_data_moves(results, lost, out, healed),
             "whole-command slowdown": results.wall_seconds / results.summary["virtual_seconds"],
         }
         return slowdowns | whole_figures(results) | dict(metrics)

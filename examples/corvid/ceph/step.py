@@ -92,11 +92,12 @@ def await_repair(cluster: Any, osds: str, objects: str) -> None:
 
 
 def time_repair(cluster: Any, osds: str, objects: str) -> None:
-    """From the signal that comes with the rack's loss. Data moves once its OSDs are out."""
+    """From the signal that comes with the rack's loss. Data begins to move once any of its OSDs is out."""
+    members = ask(cluster, "osd stat")["num_in_osds"]
     print("ready", flush=True)
     signal.sigwait([signal.SIGUSR1])
     start = time.monotonic()
-    while ask(cluster, "osd stat")["num_in_osds"] > int(osds):
+    while ask(cluster, "osd stat")["num_in_osds"] == members:
         time.sleep(0.25)
     print(f"out after {time.monotonic() - start:.1f} s")
     await_clean(cluster, int(osds), 1, int(objects))
