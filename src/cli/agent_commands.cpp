@@ -17,6 +17,7 @@ namespace {
 
 struct AgentOptions {
   std::string listen;
+  std::string rack;
   int listen_fd = -1;
   bool is_local = false;
   std::filesystem::path data;
@@ -65,6 +66,7 @@ void add_agent_commands(CLI::App& app) {
   agent.add_option("--listen-fd", options->listen_fd, "Use this inherited listening socket instead")->excludes(listen);
   agent.add_option("--data", options->data, "Where to keep records and checkpoints")->type_name("DIR")->required();
   agent.add_option("--key-file", options->key_file, "The cluster's shared key")->type_name("FILE")->required();
+  agent.add_option("--rack", options->rack, "The rack that this machine stands in")->type_name("NAME");
   // Gains a quiet agent whose data may lie in a results folder. It is off because a cluster's agent needs its log and a
   // folder of its own. Only --hosts turns it on. There is no gain to measure. See
   // journal/decisions/engine/few-local-hosts.md.
@@ -79,7 +81,7 @@ void add_agent_commands(CLI::App& app) {
             std::fputs((line + '\n').c_str(), stderr);
           }
         },
-        options->is_local ? cluster::FolderUse::kInResults : cluster::FolderUse::kOwn);
+        options->is_local ? cluster::FolderUse::kInResults : cluster::FolderUse::kOwn, options->rack);
     const FileDescriptor listener = open_listener(*options);
     cluster::Caretakers caretakers(host);
     drain_on_sigterm(host, caretakers);

@@ -124,7 +124,7 @@ class ClusterLanes final : public Lanes {
         file_(scenario::load_cluster_file(study.cluster_file)),
         address_book_{cluster::Key::load(file_.key_file), cluster::new_run_id(), file_.hosts, kTimeToAnswer},
         bytes_of_a_run_(study.guests * engine::cost::kAssumedGuestBytes),
-        hosts_(address_book_, file_.spares, study.cores, std::max<size_t>(runs, 1), bytes_of_a_run_) {
+        hosts_(address_book_, file_, study.cores, std::max<size_t>(runs, 1), bytes_of_a_run_) {
     if (!has_up(has_begun ? copies() : least_members())) {
       throw InputError(hosts_.problems());
     }
@@ -348,10 +348,12 @@ class ClusterLanes final : public Lanes {
     const HostId last = cores.rbegin()->first;
     std::rotate(next.begin(), next.begin() + last, next.end());
     std::erase_if(next, [&](HostId host) { return !hosts_[host].is_up || cores.contains(host); });
+    const bool has_racks = std::ranges::any_of(all_hosts(), [&](HostId host) { return !hosts_[host].rack.empty(); });
+    // One whose rack is not sure may share it with any.
     const auto in_rack_of = [&](HostId host) -> size_t {
-      const std::string& rack = file_.racks[host];
-      return std::ranges::count_if(cores,
-                                   [&](const auto& each) { return !rack.empty() && file_.racks[each.first] == rack; });
+      const std::string& rack = hosts_[host].rack;
+      return std::ranges::count_if(
+          cores, [&](const auto& each) { return rack.empty() ? has_racks : hosts_[each.first].rack == rack; });
     };
     const size_t members = std::max(cores.size() + 1, least_members());
     while (!next.empty()) {
@@ -360,7 +362,9 @@ class ClusterLanes final : public Lanes {
                           hosts_[host].capacity.machine == hosts_[last].capacity.machine);
       });
       // A rack with half of them would take the majority with it.
-      const auto outvotes = [&](const auto& each) { return 2 * in_rack_of(each.first) >= cores.size(); };
+      const auto outvotes = [&](const auto& each) {
+        return !hosts_[each.first].rack.empty() && 2 * in_rack_of(each.first) >= cores.size();
+      };
       if (cores.size() >= members &&
           (std::ranges::none_of(cores, outvotes) || 2 * in_rack_of(*best) + 1 >= cores.size())) {
         return;
@@ -374,8 +378,9 @@ class ClusterLanes final : public Lanes {
     nlohmann::json cluster{{"key_file", file_.key_file.string()}};
     for (const auto& [host, count] : cores) {
       const nlohmann::json address = file_.hosts[host].text();
+      const std::string& rack = hosts_[host].named_rack;
       cluster[count > 0 ? "hosts" : "spares"].push_back(
-          file_.racks[host].empty() ? address : nlohmann::json{{"address", address}, {"rack", file_.racks[host]}});
+          rack.empty() ? address : nlohmann::json{{"address", address}, {"rack", rack}});
     }
     if (file_.copies) {
       cluster["copies"] = *file_.copies;

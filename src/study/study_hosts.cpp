@@ -40,16 +40,17 @@ void StudyHost::rest(std::string why) {
   }
 }
 
-StudyHosts::StudyHosts(cluster::AddressBook address_book, size_t spares, uint32_t cores, size_t runs,
-                       uint64_t bytes_of_a_run)
+StudyHosts::StudyHosts(cluster::AddressBook address_book, const scenario::ClusterFile& file, uint32_t cores,
+                       size_t runs, uint64_t bytes_of_a_run)
     : address_book_(std::move(address_book)),
       cores_(cores),
       runs_(runs),
       bytes_of_a_run_(bytes_of_a_run),
       hosts_(address_book_.addresses.size()) {
   const std::vector<cluster::Contact> contacts = cluster::survey(address_book_, {});
-  traits_ = cluster::usual_traits(contacts, spares);
+  traits_ = cluster::usual_traits(contacts, file.spares);
   for (HostId host = 0; host < hosts_.size(); ++host) {
+    hosts_[host].named_rack = file.racks[host];
     hear(hosts_[host], contacts[host]);
   }
   for (StudyHost& host : hosts_) {
@@ -71,6 +72,22 @@ void StudyHosts::hear(StudyHost& host, const cluster::Contact& contact) {
                           [&](const auto& other) { return other.is_up && other.instance == contact.facts.instance; })) {
     return host.lose("it is listed twice");
   }
+  // A study's hosts have no disk in any one run, so an agent's process stands for it.
+  const bool is_new = host.instance != 0 && host.instance != contact.facts.instance;
+  const cluster::Greeted greeted = cluster::greet(
+      {.hosts = {{}}}, {0, contact.facts.vote.disk, contact.facts.rack, {is_new ? "" : host.named_rack}}, {});
+  if (greeted.refusal) {
+    return host.lose(*greeted.refusal);
+  }
+  const cluster::ListedHost& listed = greeted.table.hosts.front();
+  if (!host.rack.empty() && listed.rack().empty()) {
+    fmt::print(stderr,
+               "simclock: the agent at {} is new, and has no sure rack, so it counts as no second rack. Start it with "
+               "`--rack NAME`\n",
+               address_book_.addresses[&host - hosts_.data()].text());
+  }
+  host.named_rack = listed.named_rack;
+  host.rack = listed.rack();
   host.is_up = true;
   host.difference = cluster::compare_traits(contact.facts.traits, traits_);
   host.instance = contact.facts.instance;

@@ -17,6 +17,8 @@ std::optional<std::string_view> blame_in(std::string_view refusal, const scenari
 struct StudyHost {
   cluster::Capacity capacity;  // Its share of its machine's. It has no cores until it has answered.
   uint64_t instance = 0;
+  std::string named_rack;  // By the cluster file, for the first agent that answers.
+  std::string rack;        // Empty if it is not sure.
   bool is_up = false;
   std::string problem;                    // If it is not.
   std::optional<std::string> difference;  // From the hosts that run the guests. It can still be a spare.
@@ -41,7 +43,8 @@ struct StudyHost {
 class StudyHosts {
  public:
   // Asks all hosts. `cores` is what a run is to have of each; if 0, `runs` of that many bytes share them out.
-  StudyHosts(cluster::AddressBook address_book, size_t spares, uint32_t cores, size_t runs, uint64_t bytes_of_a_run);
+  StudyHosts(cluster::AddressBook address_book, const scenario::ClusterFile& file, uint32_t cores, size_t runs,
+             uint64_t bytes_of_a_run);
   StudyHosts(const StudyHosts&) = delete;
   ~StudyHosts() { stop_.request_stop(); }
 

@@ -136,6 +136,11 @@ class Desk:
         self.let_run_until(goal + 2 * INTERVAL)
         self.await_that(lambda: self.saved >= goal)
 
+    def name_rack(self, host: Machine) -> None:
+        self.finish(self.machine.start("hosts", self.folder, "add", host.address, "--rack", host.rack), 0)
+        host.may_lack_rack = False
+        self.await_that(lambda: self.listed().get(host.address, {}).get("rack") == host.rack)
+
     def settle(self, may_stop: bool = False) -> None:
         """Waits until every host is a member and more is saved. A run that has stopped is resumed."""
 
@@ -148,6 +153,12 @@ class Desk:
             self.await_saving()
             listed: dict[str, Any] = {}
             self.await_that(is_whole)
+        unsure = [host for host in self.hosts if host.may_lack_rack]
+        if self.front.is_running() and unsure:
+            for host in unsure:
+                self.note("new disk", rack=host.rack, listed=listed[host.address]["rack"])
+                self.name_rack(host)
+            return self.settle(may_stop)
         if self.front.is_running():
             return self.note(
                 "whole",

@@ -70,6 +70,8 @@ class Judge:
         for entry in self.record.entries("whole"):
             members = {address: its["rack"] for address, its in entry["listed"].items() if its["state"] == "member"}
             self._expect(Promise.HOSTS, members == entry["racks"], entry)
+        for entry in self.record.entries("new disk"):
+            self._expect(Promise.HOSTS, entry["listed"] in ("", entry["rack"]), entry)
 
     def _check_saving(self) -> None:
         for entry in self.record.entries("collected"):

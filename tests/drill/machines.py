@@ -72,6 +72,8 @@ class Command:
 class Machine:
     def __init__(self, number: int, has_real_disk: bool, sync_microseconds: int = 0, rack: str = "") -> None:
         self.number, self.rack = number, rack
+        self.states_rack = False  # Its agent has `--rack`.
+        self.may_lack_rack = False  # Its disk is new, and the run has not been told where that is.
         self.ip = f"10.77.{number}.2"
         self.address = f"{self.ip}:7400"
         self.disk, self.image = ROOT / f"disk{number}", ROOT / f"image{number}" if has_real_disk else None
@@ -119,7 +121,8 @@ class Machine:
 
     def boot(self) -> None:
         if not self.is_up():
-            agent = self.agent = self.start("agent", "--listen", self.address, "--data", self.data, "--key-file", KEY)
+            flags = ["--listen", self.address, "--data", self.data, "--key-file", KEY]
+            agent = self.agent = self.start("agent", *flags, *["--rack", self.rack] * self.states_rack)
             wait_for(lambda: agent.text() or not agent.is_running())
 
     def send(self, number: signal.Signals, program: str = "") -> bool:
@@ -138,6 +141,7 @@ class Machine:
 
     def wipe(self) -> None:
         self.kill()
+        self.may_lack_rack = bool(self.rack) and not self.states_rack
         shutil.rmtree(self.data, ignore_errors=True)
 
     def fail_disk(self) -> None:

@@ -20,6 +20,7 @@ WEIGHTS_OF_STEPS = {
     "drain": 2,
     "fault_in_drain": 2,
     "add": 3,
+    "other_rack": 2,
     "sigterm": 2,
     "stop": 2,
     "take_back": 1,

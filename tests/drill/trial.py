@@ -30,6 +30,7 @@ class Trial:
 
     def new_host(self, rack: str) -> Machine:
         host = Machine(next(self._numbers), self.plan.has_real_disks, self.plan.sync_microseconds, rack)
+        host.states_rack = bool(rack) and self.dice.random() < 0.5
         host.boot()
         return host
 
@@ -150,12 +151,30 @@ class Trial:
     def add(self) -> None:
         is_known = self.dice.random() < 0.6 and self.desk.outsiders
         host = self.desk.outsiders.pop() if is_known else self.new_host("")
+        host.kill()
         host.rack = self.dice.choice(self.plan.racks)
         host.boot()
         rack = ["--rack", host.rack] if host.rack else []
         self.desk.finish(self.desk.machine.start("hosts", self.desk.folder, "add", host.address, *rack), 0)
         self.hosts.append(host)
         self.after_change()
+
+    def other_rack(self) -> None:
+        """A host is carried to another rack, or an empty machine of that rack gets its address."""
+        host, desk = self.victim(), self.desk
+        is_replaced = self.dice.random() < 0.5
+        self.record.note("fault", host=str(host), fault="replaced" if is_replaced else "carried")
+        host.kill()
+        desk.await_that(lambda: desk.listed().get(host.address, {}).get("state") == "lost")
+        desk.await_saving()
+        host.rack = self.dice.choice(self.plan.racks)
+        host.states_rack = bool(host.rack) and (not is_replaced or self.dice.random() < 0.5)
+        if is_replaced:
+            host.wipe()
+        host.boot()
+        if not is_replaced:
+            desk.name_rack(host)
+        desk.settle()
 
     def refused_add(self) -> None:
         """Of a host that only the coordinator reaches, if that is no host."""

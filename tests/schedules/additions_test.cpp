@@ -84,7 +84,7 @@ TEST(Additions, PutADrainedHostIntoTheRackThatTheyName) {
       return Summary{.status = change_hosts(invocation.results, invocation.cluster_file, kRun, request)};
     });
     EXPECT_EQ(schedule.finish(adding).status, "host1") << adding.summary.reason;
-    EXPECT_EQ(schedule.ledger().charter.hosts[1].rack, "a");
+    EXPECT_EQ(schedule.ledger().charter.hosts[1].rack(), "a");
   });
 }
 
@@ -106,6 +106,48 @@ TEST(Additions, FindAHostThatHasMovedAndSoDoesResume) {
     resume_by_folder(schedule, run.machine);
     ASSERT_TRUE(schedule.run_until_next<Prepare>() && schedule.run_until_next<Prune>());
     EXPECT_EQ(schedule.ledger().members(), (Hosts{0, 1, 2}));
+  });
+}
+
+TEST(Additions, WaitUntilTheOldAddressOfAHostThatHasMovedIsGivenUp) {
+  for_each_seed(2, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    make_long(schedule);
+    schedule.settings.host_timeout = 8s;
+    schedule.run();
+    await_saving(schedule, 3);
+    const HostId machine = schedule.add_host();
+    const bool is_a_copy = seed % 2 == 0;
+    schedule.pause(*schedule.agents[1], is_a_copy ? 0s : 1h);
+    schedule.roll_back(machine, schedule.hosts[1]->disk.back_up());
+    schedule.start_agent(machine);
+    schedule.run_for(500ms);
+    EXPECT_EQ(schedule.finish(add(schedule, machine)).reason,
+              is_a_copy ? "host3:7400 cannot be added: its agent is host1 of this run" : "");
+  });
+}
+
+TEST(Additions, AreNotAnsweredFromTheCheckOfAnEarlierOne) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(4, 4);
+    make_long(schedule);
+    schedule.run();
+    for (const HostId host : {1, 3}) {
+      schedule.world.cut_power(*schedule.hosts[host]);
+      schedule.hosts[host]->name = "host7";
+      // Joining then takes longer than the command waits between its questions.
+      schedule.hosts[host]->disk.added_sync_time = 60ms;
+      await_saving(schedule, host == 1 ? 3 : 2);
+      schedule.start_agent(host);
+      schedule.run_for(1s);
+      ASSERT_EQ(schedule.finish(add(schedule, 7)).reason, "");
+      if (host == 1) {
+        ASSERT_EQ(schedule.finish(drain(schedule, 7)).reason, "");
+        schedule.world.cut_power(*schedule.hosts[1]);
+        schedule.hosts[1]->name = "gone";
+      }
+    }
+    EXPECT_TRUE(schedule.ledger().charter.hosts[1].is_barred());
   });
 }
 

@@ -25,12 +25,13 @@ std::optional<HostId> seat_of(Schedule& schedule, HostId machine) {
   return seat == voters.end() ? std::nullopt : std::optional(seat->first);
 }
 
-// With a dash for a machine that does not vote.
+// With a dash for a machine that does not vote, and a question mark for one whose rack is not sure.
 std::string racks_in_ledger(Schedule& schedule) {
   std::string racks;
   for (HostId machine = 0; machine < schedule.hosts.size(); ++machine) {
     const std::optional<HostId> seat = seat_of(schedule, machine);
-    racks += seat ? schedule.ledger().charter.hosts[*seat].rack : "-";
+    const std::string rack = seat ? schedule.ledger().charter.hosts[*seat].rack() : "-";
+    racks += rack.empty() ? "?" : rack;
   }
   return racks;
 }
@@ -54,6 +55,33 @@ const Summary& add_in_rack(Schedule& schedule, HostId machine, const std::string
   }));
 }
 
+void await_takeover(Schedule& schedule) {
+  EXPECT_TRUE(schedule.run_until_next<Prepare>() && schedule.run_until_next<Prune>())
+      << schedule.commands.back().summary.reason;
+}
+
+void end_commands(Schedule& schedule) {
+  std::ranges::for_each(schedule.commands, [&](Command& each) { schedule.world.kill(*each.process); });
+}
+
+void restart_with_rack(Schedule& schedule, HostId machine, const std::string& rack) {
+  schedule.kill_agent(machine);
+  schedule.stated_racks[machine] = rack;
+  schedule.start_agent(machine);
+  schedule.run_for(4s);
+}
+
+// Once more is saved, each file must lie in two of the racks that the machines truly stand in.
+void expect_copies_in_two_of(Schedule& schedule, std::string_view true_racks) {
+  const Instant shown = schedule.ledger().shown_until;
+  ASSERT_TRUE(schedule.run_until([&] { return schedule.ledger().announceable_until > shown + 200ms; }, 1min));
+  for (const StoredFile& file : schedule.audit.proposal().files()) {
+    std::set<char> racks;
+    std::ranges::for_each(schedule.audit.holders_of(file), [&](HostId host) { racks.insert(true_racks[host]); });
+    EXPECT_GE(racks.size(), 2U) << file.name;
+  }
+}
+
 // The machine that had the address stays off.
 void move_to_address_of(Schedule& schedule, HostId machine, HostId other) {
   schedule.world.cut_power(*schedule.hosts[machine]);
@@ -62,7 +90,7 @@ void move_to_address_of(Schedule& schedule, HostId machine, HostId other) {
   schedule.start_agent(machine);
 }
 
-TEST(Racks, ADrainedAndWipedHostDoesNotTakeTheSeatOfTheMemberWhoseAddressItGets) {
+TEST(Racks, ADrainedAndWipedHostDoesNotGetTheRackOfTheMemberWhoseAddressItGets) {
   for_each_seed(4, [](uint64_t seed) {
     Schedule schedule(5, 5);
     put_in_racks(schedule, "ababa");
@@ -71,44 +99,102 @@ TEST(Racks, ADrainedAndWipedHostDoesNotTakeTheSeatOfTheMemberWhoseAddressItGets)
     schedule.wipe(4);
     const Hosts late = std::array<Hosts, 4>{Hosts{}, {1}, {4}, {1, 4}}[seed % 4];
     swap_addresses(schedule, 1, 4, late);
-    EXPECT_THAT(racks_in_ledger(schedule), testing::MatchesRegex(late.empty() ? "abab-" : "a[b-]ab-"));
+    EXPECT_THAT(racks_in_ledger(schedule), testing::MatchesRegex(late.empty() ? "abab-" : "a[b-]ab[?-]"));
   });
 }
 
-TEST(Racks, AMemberIsLookedForAtADrainedHostsAddressBeforeANewMachineGetsItsSeat) {
-  for_each_seed(2, [](uint64_t) {
-    Schedule schedule(5, 5);
-    put_in_racks(schedule, "ababa");
-    detach(schedule);
-    ASSERT_EQ(schedule.finish(drain(schedule, 4)).reason, "");
-    schedule.wipe(4);
-    schedule.hosts[4]->memory.put("/etc/machine-id", "installed anew");
-    swap_addresses(schedule, 1, 4, {});
-    EXPECT_EQ(racks_in_ledger(schedule), "abab-");
-  });
-}
-
-TEST(Racks, AWipedMemberStillComesBackByItselfAndADrainedOneOnceItIsAdded) {
-  for_each_seed(3, [](uint64_t seed) {
+TEST(Racks, AWipedMemberComesBackWithoutItsRackUntilThatIsStatedOrNamed) {
+  for_each_seed(6, [](uint64_t seed) {
     Schedule schedule(4, 4);
-    put_in_racks(schedule, "abab");
-    for (Machine* host : seed % 3 == 0 ? schedule.hosts : std::vector<Machine*>{}) {
-      host->memory.put("/etc/machine-id", "cloned");
-    }
-    detach(schedule);
-    ASSERT_EQ(schedule.finish(drain(schedule, 3)).reason, "");
+    put_in_racks(schedule, "aabb");
+    const Command& run = schedule.run();
     schedule.wipe(3);
-    schedule.wipe(1);
-    if (seed % 3 == 1) {
-      schedule.hosts[1]->memory.put("/etc/machine-id", "installed anew");
+    schedule.start_agent(3);
+    schedule.run_for(8s);
+    EXPECT_EQ(racks_in_ledger(schedule), "aab?");
+    EXPECT_TRUE(run.has_said("host3 (host3:7400) has no sure rack"));
+    expect_copies_in_two_of(schedule, "aaba");
+    expect_copies_in_two_of(schedule, "aabb");
+    if (seed % 2 == 0) {
+      restart_with_rack(schedule, 3, "c");
+    } else {
+      EXPECT_EQ(add_in_rack(schedule, 3, "c").reason, "");
     }
+    EXPECT_EQ(racks_in_ledger(schedule), "aabc");
+  });
+}
+
+TEST(Racks, NamingTheOnlySecondOneMovesCopiesThere) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(4, 4);
+    put_in_racks(schedule, "aa");
+    schedule.cluster_file += "  - host2:7400\n  - host3:7400\n";
+    const Command& run = schedule.run();
+    await_saving(schedule, 4);
+    EXPECT_EQ(add_in_rack(schedule, 3, "b").reason, "");
+    expect_copies_in_two_of(schedule, "aaab");
+    EXPECT_TRUE(run.has_said("all copies may be lost together"));
+    EXPECT_TRUE(run.summary.recoveries.empty());
+  });
+}
+
+TEST(Racks, AnAgentThatStatesAnotherThanTheUserHasNamedStaysOutUntilItIsAdded) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    put_in_racks(schedule, "abc");
+    const Command& run = schedule.run();
+    restart_with_rack(schedule, 2, "a");
+    EXPECT_EQ(racks_in_ledger(schedule), "ab-");
+    EXPECT_TRUE(run.has_said("its agent states rack a, but the run was told that it is in rack c"));
+    EXPECT_THAT(add_in_rack(schedule, 2, "").reason, testing::HasSubstr("its agent states rack a"));
+    EXPECT_THAT(add_in_rack(schedule, 2, "b").reason, testing::HasSubstr("its agent states rack a"));
+    EXPECT_EQ(add_in_rack(schedule, 2, "a").reason, "");
+    EXPECT_EQ(racks_in_ledger(schedule), "aba");
+  });
+}
+
+TEST(Racks, AFileThatDisagreesWithAnAgentStartsNoRun) {
+  for_each_seed(1, [](uint64_t) {
+    Schedule schedule(3, 3);
+    put_in_racks(schedule, "abc");
+    restart_with_rack(schedule, 2, "a");
+    EXPECT_THAT(schedule.finish(schedule.begin_run()).reason, testing::HasSubstr("its agent states rack a"));
+  });
+}
+
+TEST(Racks, AStrangerAtAnAddressThatWasSilentGetsNoneFromItsLine) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    put_in_racks(schedule, "aba");
+    schedule.run();
+    end_commands(schedule);
+    schedule.kill_agent(schedule.add_host());
+    put_in_racks(schedule, "abac");
+    schedule.finish(resume_detached(schedule));
+    seed % 2 == 0 ? schedule.start_agent(3) : swap_addresses(schedule, 0, 0, {});
+    schedule.run_for(8s);
+    EXPECT_EQ(racks_in_ledger(schedule), "aba?");
+  });
+}
+
+TEST(Racks, AttachPassesOnThatOfAHostWithANewAddressAndOnlyChecksTheRest) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    put_in_racks(schedule, "abb");
+    detach(schedule);
+    await_saving(schedule, 3);
+    schedule.cut_all_power();
+    schedule.hosts[1]->name = seed % 2 == 0 ? "moved" : "host1";
     schedule.heal();
-    schedule.run_for(10s);
-    EXPECT_EQ(racks_in_ledger(schedule), "aba-");
-    move_to_address_of(schedule, 3, 2);
-    schedule.run_for(5s);
-    EXPECT_EQ(add_in_rack(schedule, 3, "").reason, "");
-    EXPECT_THAT(racks_in_ledger(schedule), testing::MatchesRegex(seed % 3 == 0 ? "ab-[ab]" : "ab-b"));
+    schedule.run_for(1s);
+    put_in_racks(schedule, "aab");
+    const Command& attached = attach(schedule);
+    schedule.run_for(15s);
+    // The others have taken over without it.
+    EXPECT_EQ(add_in_rack(schedule, 1, "").reason, "");
+    EXPECT_EQ(racks_in_ledger(schedule), seed % 2 == 0 ? "aab" : "abb");
+    EXPECT_EQ(attached.has_said("the cluster file puts host1:7400 in rack a"), seed % 2 != 0);
+    expect_copies_in_two_of(schedule, racks_in_ledger(schedule));
   });
 }
 
@@ -117,31 +203,32 @@ TEST(Racks, TwoHostsThatAnswerLateAtEachOthersAddressesKeepTheirOwn) {
     Schedule schedule(5, 5);
     put_in_racks(schedule, "ababa");
     schedule.settings.copies = 3;
-    for (Machine* host : seed % 3 == 0 ? schedule.hosts : std::vector<Machine*>{}) {
-      host->memory.put("/etc/machine-id", "cloned");
-    }
     detach(schedule);
     await_saving(schedule, 5);
     if (seed % 3 == 1) {
       schedule.wipe(1);
     }
     swap_addresses(schedule, 1, 2, {1, 2});
-    EXPECT_EQ(racks_in_ledger(schedule), "ababa");
+    // The empty disk retires the other if it answers first.
+    EXPECT_THAT(racks_in_ledger(schedule), testing::MatchesRegex(seed % 3 == 1 ? "a[?][a?]ba" : "ababa"));
   });
 }
 
-TEST(Racks, ThoseThatFollowedSwappedAddressesOutlastAResumeWithTheSameFile) {
-  for_each_seed(2, [](uint64_t seed) {
+TEST(Racks, AFileFromBeforeASwapIsRefusedIfNamedAndElseNotHeeded) {
+  for_each_seed(3, [](uint64_t seed) {
     Schedule schedule(5, 5);
     put_in_racks(schedule, "ababa");
     schedule.settings.copies = 3;
-    detach(schedule);
+    // In the last, `resume` is the first to see the swap.
+    Machine& desk = seed % 3 == 2 ? schedule.run().machine : detach(schedule).machine;
     await_saving(schedule, 5);
-    swap_addresses(schedule, 1, 2, seed % 2 == 0 ? Hosts{} : Hosts{1, 2});
-    ASSERT_EQ(racks_in_ledger(schedule), "ababa");
-    schedule.resume(&schedule.commands.front().machine);
-    ASSERT_TRUE(schedule.run_until_next<Prepare>() && schedule.run_until_next<Prune>());
+    end_commands(schedule);
+    swap_addresses(schedule, 1, 2, seed % 3 == 1 ? Hosts{1, 2} : Hosts{});
+    EXPECT_THAT(schedule.finish(schedule.resume(&desk)).reason, testing::HasSubstr("its disk is in rack b"));
+    const Command& resumed = resume_by_folder(schedule, desk);
+    await_takeover(schedule);
     EXPECT_EQ(racks_in_ledger(schedule), "ababa");
+    EXPECT_TRUE(resumed.has_said("the cluster file puts host1:7400 in rack b"));
   });
 }
 
@@ -163,7 +250,7 @@ TEST(Racks, ADrainIsOfTheMemberThatNowHasADrainedHostsAddress) {
   });
 }
 
-TEST(Racks, ThatOfAnAdditionOutlastsResumeUntilTheClusterFileChanges) {
+TEST(Racks, ThatOfAnAdditionOutlastsResumeUntilItsAgentAndTheFileNameAnother) {
   for_each_seed(2, [](uint64_t seed) {
     Schedule schedule(4, 4);
     put_in_racks(schedule, "abaa");
@@ -175,18 +262,19 @@ TEST(Racks, ThatOfAnAdditionOutlastsResumeUntilTheClusterFileChanges) {
       await_saving(schedule, 2);
     }
     ASSERT_EQ(add_in_rack(schedule, machine, "b").reason, "");
-    const auto rack_after_resume = [&] {
-      std::ranges::for_each(schedule.commands, [&](Command& each) { schedule.world.kill(*each.process); });
-      schedule.resume(&desk);
-      EXPECT_TRUE(schedule.run_until_next<Prepare>() && schedule.run_until_next<Prune>());
-      return racks_in_ledger(schedule)[machine];
-    };
-    EXPECT_EQ(rack_after_resume(), 'b');
-    EXPECT_EQ(rack_after_resume(), 'b');
-    put_in_racks(schedule, "acac");
-    EXPECT_EQ(rack_after_resume(), 'c');
-    put_in_racks(schedule, "baaa");
-    EXPECT_EQ(rack_after_resume(), 'a');
+    for (int resumes = 0; resumes < 2; ++resumes) {
+      end_commands(schedule);
+      resume_by_folder(schedule, desk);
+      await_takeover(schedule);
+      EXPECT_EQ(racks_in_ledger(schedule)[machine], 'b');
+    }
+    end_commands(schedule);
+    put_in_racks(schedule, machine == 1 ? "acaa" : "abac");
+    EXPECT_THAT(schedule.finish(schedule.resume(&desk)).reason, testing::HasSubstr("its disk is in rack b"));
+    restart_with_rack(schedule, machine, "c");
+    schedule.resume(&desk);
+    await_takeover(schedule);
+    EXPECT_EQ(racks_in_ledger(schedule)[machine], 'c');
   });
 }
 
@@ -199,7 +287,7 @@ TEST(Racks, ADrainedDiskIsRememberedThoughAnotherMachineIsAddedAtItsAddress) {
     move_to_address_of(schedule, schedule.add_host(), 2);
     schedule.run_for(500ms);
     ASSERT_EQ(add_in_rack(schedule, 3, "").reason, "");
-    EXPECT_EQ(racks_in_ledger(schedule), "ab-a");
+    EXPECT_EQ(racks_in_ledger(schedule), "ab-?");
     schedule.heal();
     put_in_racks(schedule, "abaa");
     schedule.resume(&run.machine);
@@ -208,7 +296,7 @@ TEST(Racks, ADrainedDiskIsRememberedThoughAnotherMachineIsAddedAtItsAddress) {
   });
 }
 
-TEST(Racks, AReplacementThatIsClonedFromAnotherHostChangesNone) {
+TEST(Racks, AReplacementHasTheOneThatItStatesAndChangesNoOther) {
   for_each_seed(3, [](uint64_t seed) {
     Schedule schedule(5, 5);
     put_in_racks(schedule, "abcab");
@@ -216,14 +304,14 @@ TEST(Racks, AReplacementThatIsClonedFromAnotherHostChangesNone) {
     detach(schedule);
     await_saving(schedule, 5);
     schedule.wipe(0);
-    schedule.hosts[0]->memory.put("/etc/machine-id", "host2");
-    // It meets a takeover, a twin that is down, or neither.
+    schedule.stated_racks[0] = "c";
+    // It meets a takeover, another host that is down, or neither.
     seed % 3 == 2 ? void() : schedule.kill_agent(seed % 3 == 0 ? 4 : 2);
     schedule.start_agent(0);
     schedule.run_for(5s);
     schedule.heal();
     schedule.run_for(8s);
-    EXPECT_EQ(racks_in_ledger(schedule), "abcab");
+    EXPECT_EQ(racks_in_ledger(schedule), "cbcab");
   });
 }
 
@@ -236,7 +324,6 @@ TEST(Racks, ASpareThatIsInstalledAnewAndAddedAgainStaysASpare) {
     schedule.run();
     ASSERT_EQ(schedule.finish(drain(schedule, 2)).reason, "");
     schedule.wipe(2);
-    schedule.hosts[2]->memory.put("/etc/machine-id", "installed anew");
     schedule.start_agent(2);
     schedule.run_for(1s);
     ASSERT_EQ(add_in_rack(schedule, 2, "").reason, "");

@@ -65,7 +65,9 @@ void Schedule::start_agent(HostId host) {
   on_start(host);
   agents[host] = &world.start(*hosts[host], [this, host] {
     try {
-      Agent agent(kDataFolder, Key(""), [](const std::string& line) { narrate([&] { return line; }); });
+      Agent agent(
+          kDataFolder, Key(""), [](const std::string& line) { narrate([&] { return line; }); }, FolderUse::kOwn,
+          stated_racks[host]);
       const FileDescriptor listener = listen_on({hosts[host]->name, kPort});
       Caretakers caretakers(agent);
       departures_[agents[host]] = [&] { return depart(agent, caretakers); };

@@ -141,7 +141,8 @@ class Schedule final : private Wiretap {
   RunSettings settings;
   std::string cluster_file;  // Its text, for the next command. Host N listens at hostN:7400.
   std::vector<Machine*> hosts;
-  std::vector<Process*> agents;  // The latest of each host.
+  std::map<HostId, std::string> stated_racks;  // The `--rack` of each agent that starts from now on.
+  std::vector<Process*> agents;                // The latest of each host.
   std::map<const Process*, bool> is_drained;
   std::set<const Process*> listening;  // Agents that have come that far.
   std::list<Command> commands;

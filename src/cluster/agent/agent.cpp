@@ -168,9 +168,10 @@ fs::path run_folder(const fs::path& data_folder, const std::string& run) {
   return path_inside(data_folder / kRunsFolder, run);
 }
 
-Agent::Agent(const fs::path& data_folder, const Key& key, Log log, FolderUse use)
+Agent::Agent(const fs::path& data_folder, const Key& key, Log log, FolderUse use, std::string rack)
     : data_folder_(fs::absolute(data_folder)),
       use_(use),
+      rack_(std::move(rack)),
       key_(key),
       log_(std::move(log)),
       folder_lock_(lock_data_folder(data_folder, use)) {
@@ -257,7 +258,8 @@ Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry&
   };
   Facts facts{.build = build_id(),
               .instance = instance_,
-              .machine_id = machine_id(),
+              .rack = rack_,
+              .had_sigterm = is_draining_,
               .data_folder = data_folder_,
               .capacity = measure_capacity(data_folder_),
               .defect = is_draining_ && !is_counted_on() ? "its agent is being drained" : find_defect(),
@@ -365,6 +367,8 @@ std::vector<std::string> Agent::stored_runs() const {
 }
 
 Seat Agent::seat_in(const std::string& run) { return find_run(run)->seat(); }
+
+void Agent::note_release(const std::string& run, const Vote& as_of) { find_run(run)->note_release(as_of); }
 
 std::shared_ptr<HostedRun> Agent::find_run(const std::string& id) {
   const std::scoped_lock lock(mutex_);

@@ -32,7 +32,7 @@ class Agent {
   // Throws InputError if the folder cannot be written, other users control it, or another agent is using it.
   Agent(
       const std::filesystem::path& data_folder, const Key& key, Log log = [](const std::string&) {},
-      FolderUse use = FolderUse::kOwn);
+      FolderUse use = FolderUse::kOwn, std::string rack = {});
 
   // Looks after the runs that are left to this host. Any thread may call it.
   class Steward {
@@ -59,6 +59,8 @@ class Agent {
   void log(const std::string& line) const { log_(line); }
   [[nodiscard]] std::vector<std::string> stored_runs() const;
   Seat seat_in(const std::string& run);
+  // See HostedRun.
+  void note_release(const std::string& run, const Vote& as_of);
 
  private:
   void hand_over(std::unique_ptr<Channel> channel, Greeting greeting);
@@ -71,6 +73,7 @@ class Agent {
 
   std::filesystem::path data_folder_;
   FolderUse use_;
+  std::string rack_;  // It is never kept in the data folder, which may be carried to another rack.
   Key key_;
   Log log_;
   Steward* steward_ = nullptr;

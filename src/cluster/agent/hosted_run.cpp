@@ -107,6 +107,15 @@ void HostedRun::release() {
   }
 }
 
+void HostedRun::note_release(const Vote& as_of) {
+  const std::scoped_lock lock(mutex_);
+  const Vote& vote = vote_file_.vote();
+  if (const DiskWait waiting(store_.folder());
+      !work_ && vote.promised == as_of.promised && vote.version() == as_of.version()) {
+    vote_file_.release();
+  }
+}
+
 void HostedRun::discard_all_pieces() {
   if (const auto& accepted = vote_file_.vote().accepted; accepted && !work_) {
     const Pruning pruning({.id = accepted->manifest.id}, {std::numeric_limits<uint32_t>::max()});

@@ -34,6 +34,8 @@ class HostedRun {
   void remove_unless_begun();
   // Its logs stay. This does nothing while a coordinator has the run.
   void release();
+  // Other hosts have shown that the run has released this one. It does nothing if the vote is no longer `as_of`.
+  void note_release(const Vote& as_of);
 
   // Numbers a connection that is about to join. Call hang_up when it has ended. Nothing if it must give way.
   std::optional<uint64_t> pick_up(bool is_deputy, Duration host_timeout);

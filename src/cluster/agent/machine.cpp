@@ -63,8 +63,6 @@ Capacity measure_capacity(const fs::path& data_folder) {
   return capacity;
 }
 
-uint64_t machine_id() { return hash64(as_view(read_if_offered("/etc/machine-id"))) | 1; }
-
 bool has_room_for_twice(uint64_t held_bytes, uint64_t stored_bytes, const std::filesystem::path& data_folder) {
   // It takes on a lost host's guests too, and so may other agents on the machine.
   constexpr uint64_t kMargin = 3;

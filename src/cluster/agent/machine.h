@@ -20,9 +20,6 @@ size_t cores_for_copying();
 // Control groups' limits included.
 Capacity measure_capacity(const std::filesystem::path& data_folder);
 
-// It outlasts restarts, new addresses and the loss of the data folder. Systems that have none all get the same.
-uint64_t machine_id();
-
 class MemoryGauge {
  public:
   // Why workers that hold this much must stop before Linux starts killing processes, if so. Others' use of memory alone

@@ -53,8 +53,12 @@ Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& si
   beginning.hosts = site.host_list(setup.setup.settings);
   // A run that goes on from another has only the hosts that join it.
   for (ListedHost& host : beginning.hosts.hosts) {
-    host.disk = beginning.adopts.empty() || host.is_drained ? host.disk : std::nullopt;
+    if (!beginning.adopts.empty() && !host.is_barred()) {
+      host.disk.reset();
+      host.state = host.is_drained() ? host.state : HostState::kJoining;
+    }
   }
+  beginning.named_racks = site.named_racks();
   if (summary.virtual_seconds == 0) {
     // The folder may be newer than the run, and a third copy only asked for. A count will show it.
     const uint32_t most =
@@ -163,6 +167,10 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
       site.survey_to_resume(resumption.is_by_deputy || is_hint ? Site::Lineup::kOfLedger
                             : invocation.cluster_file.empty()  ? Site::Lineup::kOfRememberedFile
                                                                : Site::Lineup::kOfNamedFile);
+  for (const std::string& warning : site.unheeded_racks()) {
+    add_warning(summary, warning);
+    invocation.observer.on_news(warning);
+  }
   for (const HostAddress& address : site.left_out()) {
     invocation.observer.on_news(
         fmt::format("the cluster file lacks {}, which was added to the run, so it is left out; list it to keep it",

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cluster/coordinator/sent_sources.h"
+#include "cluster/protocol/host_table.h"
 #include "cluster/store/setup.h"
 #include "cluster/transport/address_book.h"
 
@@ -24,6 +25,15 @@ struct Contact {
     channel.reset();
     problem = std::move(why);
   }
+};
+
+// What a user has said of one agent, until it has joined. An empty disk has no lasting id before it votes, so the
+// agent's process stands for it. No other agent at the same address gets that rack.
+struct RackOfAgent {
+  uint64_t instance = 0;
+  NamedRack rack;
+
+  bool operator==(const RackOfAgent&) const = default;
 };
 
 // A run's setup, and the same as hosts store it.

@@ -189,7 +189,6 @@ void Coordinator::enlist_all(Beginning& beginning, const std::stop_token& stop) 
   std::vector<Contact>& contacts = beginning.contacts;
   for (HostId host = 0; host < contacts.size(); ++host) {
     if (contacts[host].channel) {
-      desk_.numbers().assign(host, contacts[host].facts);
       asked_to_join_.insert(host);
     }
   }
@@ -226,10 +225,10 @@ void Coordinator::connect(Beginning& beginning) {
   for (HostId host = 0; host < contacts.size(); ++host) {
     if (!contacts[host].channel) {
       // One that has left is not awaited.
-      on_rejected(host, beginning.hosts.hosts[host].has_left ? "" : contacts[host].problem);
+      on_rejected(host, beginning.hosts.hosts[host].may_return() ? "" : contacts[host].problem);
     }
   }
-  desk_.open(beginning.hosts, join_of(0, beginning), std::move(contacts));
+  desk_.open(beginning.hosts, beginning.named_racks, join_of(0, beginning), std::move(contacts));
 }
 
 void Coordinator::loop(const std::function<int()>& interrupts) {
@@ -501,12 +500,7 @@ void Coordinator::publish(const Ledger& ledger) {
 
 void Coordinator::on_joined(HostId host, const Contact& contact) {
   asked_to_join_.insert(host);
-  if (desk_.may_be_another(host, contact.facts)) {
-    desk_.drop(host, RetryPolicy::kRestAfterLoss);
-    return on_rejected(host,
-                       "it has no data, and the machine id of another lost host; `simclock hosts DIR add` takes it in");
-  }
-  desk_.on_joined(host, contact.joined.vote.disk, contact.facts.machine_id);
+  desk_.on_joined(host, contact.facts, contact.joined.vote.disk);
   if (adopts_ && caught_up_) {
     send(host, {leader_.epoch(), Release{.is_from_adopted_run = true}});
   }
@@ -514,7 +508,7 @@ void Coordinator::on_joined(HostId host, const Contact& contact) {
   if (desk_.charter().hosts[host].is_spare) {
     plan_source_.note_spare(host);
   }
-  reporter_.on_joined(host, contact.facts);
+  reporter_.on_joined(host, desk_.charter().hosts[host], contact.facts);
   const auto difference = compare_traits(contact.facts.traits, setup_.setup.traits);
   if (difference) {
     warn(describe_unlike(host, *difference));

@@ -27,6 +27,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
     bool is_handed_over = false;           // As for a Resumption.
     std::set<std::string> disputed_steps;  // As for Join.
     HostList hosts;
+    std::map<HostId, RackOfAgent> named_racks;
     std::map<HostId, Loan> loans;
     std::optional<History> recalled;                      // As for Leader::resume.
     std::optional<std::pair<Version, Charter>> surveyed;  // As for a Policy.
@@ -93,6 +94,9 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   void publish(const Ledger& ledger) override;
   void warn(const std::string& warning) override { reporter_.warn_at_once(warning); }
 
+  std::optional<std::string> refusal_of(HostId host, const Facts& facts, uint64_t disk) override {
+    return desk_.refusal_of(host, facts, disk);
+  }
   void on_joined(HostId host, const Contact& contact) override;
   void on_rejected(HostId host, const std::string& problem) override;
   void on_notice(HostId host, const Notice& notice) override;

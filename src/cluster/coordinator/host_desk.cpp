@@ -12,29 +12,27 @@ namespace {
 // A message takes about 20 µs to send, and the clock may be waiting for all the answers.
 constexpr size_t kHostsInATrunk = 32;
 constexpr Duration kTimeToAskAgain = 10s;
+// Even the last heartbeat of a host that has fallen silent has arrived after this.
+constexpr Duration kTimeToFallSilent = 1s;
 
 }  // namespace
 
 using enum HostAnswer::Kind;
 
-void HostDesk::open(HostList list, Join join, std::vector<Contact> contacts) {
-  charter_ = {std::move(list.hosts), setup_.setup.settings.changeable(), 1};
+void HostDesk::open(HostList list, std::map<HostId, RackOfAgent> named_racks, Join join,
+                    std::vector<Contact> contacts) {
+  charter_ = {.settings = setup_.setup.settings.changeable()};
+  take_table(std::move(list));
+  named_racks_ = std::move(named_racks);
   join_ = std::move(join);
-  for (HostId host = 0; host < charter_.hosts.size(); ++host) {
-    if (const ListedHost& its = charter_.hosts[host]; its.is_drained && its.disk) {
-      numbers_.reserve(host, *its.disk);
-    }
-  }
   for (Contact& contact : contacts) {
     add_link(std::move(contact));
   }
-  numbers_.note_drained_machines(charter_.hosts);
 }
 
 void HostDesk::add_link(Contact contact) {
   Trunk& trunk = links_.size() % kHostsInATrunk == 0 ? trunks_.emplace_back(mailbox_) : trunks_.back();
-  links_.emplace_back(address_book_, setup_, join_, links_.size(), std::move(contact), numbers_, mailbox_, trunk,
-                      listener_);
+  links_.emplace_back(address_book_, setup_, join_, links_.size(), std::move(contact), mailbox_, trunk, listener_);
 }
 
 void HostDesk::close() {
@@ -46,95 +44,106 @@ void HostDesk::send(HostId host, ByteView order) {
   trunks_.size() > 1 ? links_[host].leave_to_trunk(order) : links_[host].send(order);
 }
 
-void HostDesk::on_joined(HostId host, uint64_t disk, uint64_t machine_id) {
-  note_machine(host, machine_id, disk);
-  uninformed_.insert(host);
-  releasing_.erase(host);
-  terminated_.erase(host);
-  // Until a new host has a vote it cannot help to make a majority, so it must not raise one either.
-  if (counts(host) || !leader_.has_led()) {
-    note_disk(host, disk);
+Hello HostDesk::hello_of(HostId host, const Facts& facts, uint64_t disk) const {
+  Hello hello{host, disk, facts.rack};
+  if (const auto named = named_racks_.find(host);
+      named != named_racks_.end() && named->second.instance == facts.instance) {
+    hello.named_rack = named->second.rack;
+  } else if (address_book_.is_local) {
+    // `--racks` is for whichever agent the command has started under that number.
+    hello.named_rack = {charter_.hosts[host].named_rack};
+  }
+  return hello;
+}
+
+std::optional<std::string> HostDesk::refusal_of(HostId host, const Facts& facts, uint64_t disk) const {
+  return greet(table(), hello_of(host, facts, disk), leader_.roster().connected()).refusal;
+}
+
+void HostDesk::note_change() {
+  ++charter_.revision;
+  for (auto& [address, check] : checks_) {
+    check.is_stale = true;
   }
 }
 
-bool HostDesk::counts(HostId host) const {
-  return charter_.hosts[host].disk && !charter_.hosts[host].has_left && !entered_.contains(host);
+void HostDesk::take_table(HostList table) {
+  if (table.hosts != charter_.hosts) {
+    charter_.hosts = std::move(table.hosts);
+    note_change();
+  }
+  if (table.has_racks && !std::exchange(charter_.has_racks, true)) {
+    leader_.expect_racks();
+    std::ranges::for_each(leader_.roster().connected(), [this](HostId host) { warn_of_unsure_rack(host); });
+  }
+}
+
+void HostDesk::warn_of_unsure_rack(HostId host) {
+  if (charter_.has_racks && rack_of(host).empty()) {
+    reporter_.warn_at_once(describe_unsure_rack(host, charter_.hosts[host].address));
+  }
+}
+
+void HostDesk::on_joined(HostId host, const Facts& facts, uint64_t disk) {
+  Greeted greeted = greet(table(), hello_of(host, facts, disk), leader_.roster().connected());
+  ensure(!greeted.refusal, "a host has joined that was to be refused");
+  take_table(std::move(greeted.table));
+  if (const auto other = greeted.traded_with) {
+    entered_.erase(host);
+    entered_.erase(*other);
+    farewells_.erase(*other);
+    reporter_.on_absent(*other, charter_.hosts[*other]);
+  }
+  if (const auto check = checks_.find(charter_.hosts[host].address.text()); check != checks_.end()) {
+    check->second.is_stale = true;
+  }
+  warn_of_unsure_rack(host);
+  uninformed_.insert(host);
+  farewells_.erase(host);
+  if (ListedHost& its = charter_.hosts[host];
+      !its.is_drained() && (its.state != HostState::kLeaving || its.had_sigterm)) {
+    its.state = its.state == HostState::kLeaving ? HostState::kMember : its.state;
+    its.had_sigterm = facts.had_sigterm;
+  }
+  // Until a new host has a vote it cannot help to make a majority, so it must not raise one either.
+  if (!leader_.has_led()) {
+    seat(host);
+  }
 }
 
 void HostDesk::on_committed(const Ledger& ledger) {
   committed_revision_ = ledger.charter.revision;
   for (const auto& [host, disk] : ledger.electorates.back()) {
-    if (!counts(host) && leader_.roster().is_connected(host)) {
+    if (leader_.roster().is_connected(host) && charter_.hosts[host].disk == disk) {
       entered_.erase(host);
-      note_disk(host, disk);
+      named_racks_.erase(host);
+      seat(host);
     }
   }
 }
 
-void HostDesk::note_disk(HostId host, uint64_t disk) {
-  if (ListedHost& its = charter_.hosts[host]; its.disk != disk || its.has_left) {
-    its.disk = disk;
-    its.has_left = false;
-    ++charter_.revision;
-    // One that answers late, at a new address, has another number than it had.
-    for (ListedHost& other : charter_.hosts) {
-      other.disk = &other != &its && other.disk == disk && other.address.host.empty() ? std::nullopt : other.disk;
-    }
+void HostDesk::seat(HostId host) {
+  if (ListedHost& its = charter_.hosts[host]; !its.counts()) {
+    its.state = HostState::kMember;
+    its.had_sigterm = false;
+    note_change();
   }
-}
-
-bool HostDesk::may_be_another(HostId host, const Facts& facts) const {
-  // The survey has settled who the first contacts are.
-  if (links_.size() <= host || facts.vote.accepted || !charter_.hosts[host].is_on_other_machine(facts.machine_id)) {
-    return false;
-  }
-  return absent_host_on_machine(facts).has_value();
-}
-
-// If that host is here, this is only its clone.
-std::optional<HostId> HostDesk::absent_host_on_machine(const Facts& facts) const {
-  const std::optional<HostId> known = host_on_machine(charter_.hosts, facts.machine_id, facts.vote.disk);
-  return known && leader_.roster().is_connected(*known) ? std::nullopt : known;
-}
-
-// One that answers late at another's address gets that one's number, but brings its own rack.
-void HostDesk::note_machine(HostId host, uint64_t machine_id, uint64_t disk) {
-  ListedHost& its = charter_.hosts[host];
-  if (its.machine_id == machine_id && its.disk == disk) {
-    return;
-  }
-  if (const auto known = host_on_machine(charter_.hosts, machine_id, disk);
-      known && known != host && its.machine_id != 0 && charter_.hosts[*known].disk == disk &&
-      !leader_.roster().is_connected(*known)) {
-    ListedHost& other = charter_.hosts[*known];
-    const std::string its_listed = its.listed_rack(), others_listed = other.listed_rack();
-    std::swap(its.rack, other.rack);
-    std::swap(its.machine_id, other.machine_id);
-    its.set_listed_rack(its_listed);
-    other.set_listed_rack(others_listed);
-    reporter_.on_rack(host, its.rack);
-    reporter_.on_rack(*known, other.rack);
-  } else if (std::exchange(its.machine_id, machine_id) == machine_id) {
-    return;
-  }
-  ++charter_.revision;
-  numbers_.note_drained_machines(charter_.hosts);
 }
 
 void HostDesk::on_broken(HostId host) { hang_up_on_released(host); }
 
 void HostDesk::hang_up_on_released(HostId host) {
-  if (releasing_.erase(host) > 0) {
+  if (farewells_.erase(host) > 0) {
     links_[host].drop(RetryPolicy::kRestAfterLoss);
   }
 }
 
 void HostDesk::release_drained() {
-  for (const auto& [host, told_at] : decltype(releasing_)(releasing_)) {
+  for (const auto& [host, told_at] : decltype(farewells_)(farewells_)) {
     if (!told_at && is_committed()) {
       send(host, as_view(to_wire(Order{leader_.epoch(), Release{}})));
-      releasing_[host] = WallClock::now();
-      reporter_.on_drained(host, charter_.hosts[host].is_drained);
+      farewells_[host] = WallClock::now();
+      reporter_.on_drained(host, charter_.hosts[host].is_barred());
     } else if (told_at && WallClock::now() > *told_at + address_book_.host_timeout) {
       hang_up_on_released(host);
     }
@@ -149,8 +158,7 @@ void HostDesk::inform_hosts() {
 }
 
 void HostDesk::publish_list() {
-  ++charter_.revision;
-  numbers_.note_drained_machines(charter_.hosts);
+  note_change();
   address_book_.update(HostList{charter_.hosts}.addresses());
   uninformed_ = leader_.roster().connected();
   inform_hosts();
@@ -160,9 +168,12 @@ void HostDesk::tick() {
   if (!uninformed_.empty() && leader_.driver() != nullptr) {
     inform_hosts();
   }
-  for (const auto& [host, for_good] : std::exchange(draining_, {})) {
-    if (for_good || leader_.roster().of(host).is_leaving) {
-      drain(host, for_good);
+  for (HostId host = 0; host < charter_.hosts.size(); ++host) {
+    ListedHost& its = charter_.hosts[host];
+    if (its.state == HostState::kLeaving && its.had_sigterm && !leader_.roster().of(host).is_leaving) {
+      its.state = HostState::kMember;  // Its agent asks again for as long as it lives.
+    } else if (its.state == HostState::kLeaving) {
+      drain(host, !its.had_sigterm);
     }
   }
   release_drained();
@@ -173,14 +184,16 @@ void HostDesk::on_request(HostId sender, const HostRequest& request) {
   if (!leader_.has_led()) {
     return;
   }
-  if (request.kind == HostRequest::Kind::kLeave) {
-    terminated_.insert(sender);
+  if (ListedHost& its = charter_.hosts[sender];
+      request.kind == HostRequest::Kind::kLeave && its.state != HostState::kLeaving && !its.is_drained()) {
+    its.had_sigterm = true;
   }
   HostAnswer answer;
   try {
     if (leader_.driver() != nullptr) {
       answer = request.kind == HostRequest::Kind::kAdd     ? add(request)
                : request.kind == HostRequest::Kind::kDrain ? drain(request.host)
+               : request.kind == HostRequest::Kind::kMove  ? move(request)
                                                            : drain(sender, false);
     }
   } catch (const InputError& error) {
@@ -193,7 +206,7 @@ void HostDesk::on_request(HostId sender, const HostRequest& request) {
 HostAnswer HostDesk::drain(const std::string& name) {
   for (HostId host = 0; host < charter_.hosts.size(); ++host) {
     if (name == host_name(host) || name == charter_.hosts[host].address.text()) {
-      const auto meant = name != host_name(host) && charter_.hosts[host].is_drained ? host_at_address_of(host) : host;
+      const auto meant = name != host_name(host) && charter_.hosts[host].is_barred() ? host_at_address_of(host) : host;
       if (!meant) {
         return {};
       }
@@ -231,11 +244,14 @@ std::optional<HostId> HostDesk::host_at_address_of(HostId drained) {
 std::optional<std::string> HostDesk::why_needed_for_majority(HostId host) const {
   const Roster& roster = leader_.roster();
   // The last few would be its only voters when the cluster starts again.
-  if (roster.connected().size() > charter_.settings.copies && std::ranges::includes(terminated_, roster.connected())) {
+  const auto had_sigterm = [this](HostId each) { return charter_.hosts[each].had_sigterm; };
+  if (roster.connected().size() > charter_.settings.copies && std::ranges::all_of(roster.connected(), had_sigterm)) {
     return "every host of the run is being shut down";
   }
   Electorate all = undrained_hosts(charter_);
-  std::erase_if(all, [&](const auto& each) { return each.first == host || draining_.contains(each.first); });
+  std::erase_if(all, [&](const auto& each) {
+    return each.first == host || charter_.hosts[each.first].state == HostState::kLeaving;
+  });
   Electorate present = all;
   Hosts lost;
   for (const HostId other : hosts_of(all)) {
@@ -252,7 +268,7 @@ std::optional<std::string> HostDesk::why_needed_for_majority(HostId host) const 
 
 HostAnswer HostDesk::drain(HostId host, bool for_good) {
   ListedHost& its = charter_.hosts[host];
-  if (for_good ? its.is_drained : its.is_released()) {
+  if (for_good ? its.is_barred() : its.is_drained()) {
     release_drained();
     return {is_committed() ? kDone : kUnderWay, host_name(host)};
   }
@@ -261,11 +277,16 @@ HostAnswer HostDesk::drain(HostId host, bool for_good) {
     leader_.keep_back(host, *why);
   }
   HostAnswer answer = why ? HostAnswer{kRefused, *why} : leader_.drain(host);
-  for_good = draining_[host] |= for_good;
+  for_good |= its.state == HostState::kLeaving && !its.had_sigterm;
   if (answer.kind == kUnderWay) {
+    // It goes on even if whoever has asked for it is gone.
+    if (its.counts() || leader_.roster().of(host).is_leaving) {
+      its.state = HostState::kLeaving;
+      its.had_sigterm = !for_good;
+    }
     return answer;
   }
-  draining_.erase(host);
+  its.state = its.state == HostState::kLeaving ? HostState::kMember : its.state;
   if (answer.kind == kRefused) {
     answer.text = fmt::format("{} cannot be drained: {}", host_name(host), answer.text);
     if (!for_good) {
@@ -273,8 +294,10 @@ HostAnswer HostDesk::drain(HostId host, bool for_good) {
     }
     return answer;
   }
-  (for_good ? its.is_drained : its.has_left) = true;
-  releasing_[host].reset();
+  its.state = HostState::kDrained;
+  its.had_sigterm = !for_good;
+  named_racks_.erase(host);
+  farewells_[host].reset();
   publish_list();
   return {};
 }
@@ -289,11 +312,76 @@ Contact HostDesk::check(const HostAddress& address) const {
 }
 
 std::optional<Contact> HostDesk::check_in_background(const HostAddress& address) {
-  std::future<Contact>& checking = checks_[address.text()];
-  if (!checking.valid()) {
-    checking = std::async(std::launch::async, [this, address] { return check(address); });
+  Check& latest = checks_[address.text()];
+  latest.is_stale |= WallClock::now() > std::exchange(latest.asked_at, WallClock::now()) + kTimeToAskAgain;
+  if (latest.contact.valid() && latest.contact.wait_for(0s) == std::future_status::ready) {
+    if (Contact contact = latest.contact.get(); !latest.is_stale) {
+      return contact;
+    }
   }
-  return checking.wait_for(0s) == std::future_status::ready ? std::optional(checking.get()) : std::nullopt;
+  if (!latest.contact.valid()) {
+    latest.copy_since = std::exchange(latest.is_stale, false) ? std::nullopt : latest.copy_since;
+    latest.contact = std::async(std::launch::async, [this, address] { return check(address); });
+  }
+  return std::nullopt;
+}
+
+HostAnswer HostDesk::name_rack(HostId host, const NamedRack& rack) {
+  const ListedHost& its = charter_.hosts[host];
+  const bool is_connected = leader_.roster().is_connected(host);
+  Greeted greeted = greet(table(), {host, its.disk.value(), is_connected ? its.stated_rack : "", rack}, {});
+  if (greeted.refusal) {
+    return {kRefused, *greeted.refusal};
+  }
+  const bool moves = greeted.table.hosts[host].rack() != its.rack();
+  if (moves && !leader_.driver()->is_settled()) {
+    return {};
+  }
+  take_table(std::move(greeted.table));
+  if (moves) {
+    named_racks_.erase(host);
+    reporter_.on_rack(host, rack_of(host));
+  }
+  if (moves && is_connected) {
+    leader_.move_to_rack(host, rack_of(host));
+  }
+  return {is_committed() ? kDone : kUnderWay};
+}
+
+HostAnswer HostDesk::move(const HostRequest& request) {
+  const std::optional<HostId> host = host_with_disk(charter_.hosts, request.disk);
+  HostAnswer answer =
+      host ? name_rack(*host, {request.rack, true}) : HostAnswer{kRefused, "the run no longer has its disk"};
+  if (answer.kind == kRefused) {
+    answer.text = fmt::format("{} is not put in rack {}: {}", request.host, request.rack, answer.text);
+  }
+  return answer;
+}
+
+HostId HostDesk::number_for(const HostAddress& address, const Contact& contact) const {
+  const std::vector<ListedHost>& hosts = charter_.hosts;
+  if (const auto known = contact.channel ? host_with_disk(hosts, contact.facts.vote.disk) : std::nullopt;
+      known && !leader_.roster().is_connected(*known)) {
+    return *known;
+  }
+  const HostId called = std::ranges::find(hosts, address, &ListedHost::address) - hosts.begin();
+  // A drained host's entry is what keeps its disk out, so another disk at its address gets one of its own.
+  if (called < hosts.size() && (!hosts[called].is_barred() || !contact.channel || address_book_.is_local ||
+                                hosts.size() == scenario::kMaxHosts)) {
+    return called;
+  }
+  return vacant_.empty() ? hosts.size() : *vacant_.begin();
+}
+
+// The disk of a connected host answers elsewhere. Only a later word from the old address shows that it is a copy.
+bool HostDesk::may_have_moved(HostId host, const HostAddress& address) {
+  std::optional<WallTime>& since = checks_[address.text()].copy_since;
+  since = since.value_or(WallClock::now());
+  if (leader_.roster().last_heard(host) < *since + kTimeToFallSilent) {
+    return true;
+  }
+  since.reset();
+  return false;
 }
 
 // A host is checked before it is listed, so that a mistake leaves nothing behind.
@@ -318,15 +406,15 @@ HostAnswer HostDesk::add(const HostRequest& request) {
     return refuse(address_book_.is_local ? "only a run on a --cluster takes new hosts"
                                          : "the run has all the hosts that it may");
   }
-  const auto is_in_other_rack = [&] { return !request.rack.empty() && request.rack != rack_of(host); };
   if (const EpochDriver& driver = *leader_.driver(); leader_.roster().is_connected(host)) {
-    if (is_in_other_rack()) {
-      return refuse(fmt::format("it is listed as {} already, and not in that rack", host_name(host)));
-    }
     if (!driver.team().members.contains(host) && leader_.roster().of(host).apart_from) {
       return turn_away(host, address, refuse("it does not reach the other hosts, or they do not reach it there"));
     }
-    const bool is_in = driver.team().members.contains(host) && counts(host);
+    if (const HostAnswer named = name_rack(host, {request.rack}); named.kind != kDone) {
+      return named.kind == kRefused ? refuse(named.text) : named;
+    }
+    const bool is_in =
+        driver.team().members.contains(host) && charter_.hosts[host].counts() && !entered_.contains(host);
     return {is_in && is_committed() && driver.is_settled() ? kDone : kUnderWay, host_name(host)};
   }
   const std::optional<Contact> checked = check_in_background(address);
@@ -334,40 +422,50 @@ HostAnswer HostDesk::add(const HostRequest& request) {
     return {};
   }
   const Contact& contact = *checked;
-  const auto has_its_disk = [&](const ListedHost& each) {
-    return contact.channel && each.disk == contact.facts.vote.disk;
-  };
-  // A drained host's entry is what keeps its disk out, so another machine at its address gets one of its own.
-  if (host < charter_.hosts.size() && charter_.hosts[host].is_drained && charter_.hosts.size() < scenario::kMaxHosts &&
-      contact.channel && charter_.hosts[host].is_on_other_machine(contact.facts.machine_id) &&
-      !address_book_.is_local) {
-    host = charter_.hosts.size();
+  const Facts& facts = contact.facts;
+  host = number_for(address, contact);
+  if (!contact.channel) {
+    return turn_away(host, address, refuse(contact.problem));
   }
-  if (const HostId known = std::ranges::find_if(charter_.hosts, has_its_disk) - charter_.hosts.begin();
-      known < charter_.hosts.size() && !leader_.roster().is_connected(known)) {
-    host = known;
-  } else if (host == charter_.hosts.size() && !vacant_.empty()) {
-    host = *vacant_.begin();
+  const std::optional<HostId> known = host_with_disk(charter_.hosts, facts.vote.disk);
+  if (known && known != host && may_have_moved(*known, address)) {
+    return {};
   }
-  if (const auto why = contact.channel ? numbers_.claim(host, contact.facts) : contact.problem) {
-    return turn_away(host, address, refuse(*why));
+  HostList wider = table();
+  wider.hosts.resize(std::max<size_t>(wider.hosts.size(), host + 1));
+  const ListedHost before = wider.hosts[host];
+  const RackOfAgent named{facts.instance,
+                          {request.rack.empty() && address_book_.is_local ? before.named_rack : request.rack, true}};
+  Greeted greeted =
+      greet(std::move(wider), {host, facts.vote.disk, facts.rack, named.rack}, leader_.roster().connected());
+  if (greeted.refusal) {
+    return turn_away(host, address, refuse(*greeted.refusal));
   }
-  if (host == charter_.hosts.size() || charter_.hosts[host].is_drained || charter_.hosts[host].address != address ||
-      is_in_other_rack() || numbers_.is_drained_and_wiped(contact.facts) || may_be_another(host, contact.facts)) {
-    enter(host, address, request.rack, contact.facts);
+  if (std::exchange(named_racks_[host], named) != named) {
+    leader_.on_refused(host, "");
+  }
+  // Its link takes in any other by itself.
+  if (before.is_barred() || before.address != address ||
+      (known && before.named_rack != greeted.table.hosts[host].named_rack)) {
+    enter(host, address, std::move(greeted.table));
   }
   const std::string refusal = leader_.expect(host);
   return refusal.empty() ? HostAnswer{} : turn_away(host, address, refuse(refusal));
 }
 
 HostAnswer HostDesk::turn_away(HostId host, const HostAddress& address, HostAnswer refusal) {
+  named_racks_.erase(host);
   if (!entered_.contains(host) || leader_.driver()->depends_on(host)) {
     return refusal;
   }
-  const ListedHost& before = charter_.hosts[host] = std::move(entered_.extract(host).mapped());
+  ListedHost before = std::move(entered_.extract(host).mapped());
+  // Its earlier disk may have joined under another number meanwhile.
+  if (before.disk && before.disk != kAnyDisk && host_with_disk(charter_.hosts, *before.disk).value_or(host) != host) {
+    before = {};
+  }
+  charter_.hosts[host] = before;
   if (before == ListedHost{}) {
     vacant_.insert(host);
-    numbers_.free(host);
   }
   leader_.forget(host);
   if (!has_released(host)) {
@@ -391,29 +489,22 @@ void HostDesk::give_address(HostId host, const HostAddress& address) {
   its.was_added |= std::exchange(its.address, address) != address;
 }
 
-void HostDesk::enter(HostId host, const HostAddress& address, const std::string& rack, const Facts& facts) {
-  if (host == charter_.hosts.size()) {
-    charter_.hosts.emplace_back();
+void HostDesk::enter(HostId host, const HostAddress& address, HostList greeted) {
+  const bool is_new = host == charter_.hosts.size();
+  const ListedHost before = is_new ? ListedHost{} : charter_.hosts[host];
+  entered_.try_emplace(host, before);
+  take_table(std::move(greeted));
+  if (is_new) {
     add_link({});
   }
   ListedHost& its = charter_.hosts[host];
-  entered_.try_emplace(host, its);
   vacant_.erase(host);
   const auto former = std::ranges::find(charter_.hosts, address, &ListedHost::address);
-  its.is_spare |= its == ListedHost{} && former != charter_.hosts.end() && former->is_spare;
-  if (!rack.empty()) {
-    const std::string listed = former == charter_.hosts.end() ? rack : former->listed_rack();
-    its.rack = rack;
-    its.set_listed_rack(listed);
-  } else if (its.machine_id != facts.machine_id) {
-    const HostId by_address = former == charter_.hosts.end() ? host : former - charter_.hosts.begin();
-    its.rack = rack_of(absent_host_on_machine(facts).value_or(by_address));
-  }
-  its.machine_id = facts.machine_id;
+  its.is_spare |= before == ListedHost{} && former != charter_.hosts.end() && former->is_spare;
   give_address(host, address);
-  its.disk = its.is_released() ? std::nullopt : its.disk;
   leader_.on_refused(host, "");
-  its.is_drained = its.has_left = false;
+  its.state = its.is_drained() ? HostState::kJoining : its.state;
+  its.had_sigterm = false;
   hang_up_on_released(host);
   reporter_.on_added(host, its);
   publish_list();

@@ -21,22 +21,20 @@ class HostDesk {
         mailbox_(mailbox),
         listener_(listener) {}
 
-  HostNumbers& numbers() { return numbers_; }
   // `join` is for any host, and `contacts` are how the first tries to enlist them went.
-  void open(HostList list, Join join, std::vector<Contact> contacts);
+  void open(HostList list, std::map<HostId, RackOfAgent> named_racks, Join join, std::vector<Contact> contacts);
   void close();
   void send(HostId host, ByteView order);
   void drop(HostId host, Duration rest) { links_[host].drop(rest); }
   [[nodiscard]] const Charter& charter() const { return charter_; }
-  [[nodiscard]] const std::string& rack_of(HostId host) const { return charter_.hosts[host].rack; }
+  [[nodiscard]] const std::string& rack_of(HostId host) const { return charter_.hosts[host].rack(); }
   [[nodiscard]] bool has_released(HostId host) const {
-    return host < charter_.hosts.size() && (charter_.hosts[host].is_released() || vacant_.contains(host));
+    return host < charter_.hosts.size() && (charter_.hosts[host].is_drained() || vacant_.contains(host));
   }
 
-  // It has no data, and the machine id of a host that is away. It may be that one or its clone, so its rack is in
-  // doubt.
-  [[nodiscard]] bool may_be_another(HostId host, const Facts& facts) const;
-  void on_joined(HostId host, uint64_t disk, uint64_t machine_id);
+  // Both greet the agent, and the first changes nothing.
+  [[nodiscard]] std::optional<std::string> refusal_of(HostId host, const Facts& facts, uint64_t disk) const;
+  void on_joined(HostId host, const Facts& facts, uint64_t disk);
   void on_broken(HostId host);
   void on_committed(const Ledger& ledger);
   // Sends the list to those who lack it. Call it only once an election is won.
@@ -45,6 +43,25 @@ class HostDesk {
   void tick();
 
  private:
+  // A call to an address that a user has named.
+  struct Check {
+    std::future<Contact> contact;
+    bool is_stale = false;  // The hosts have changed since it began, so another agent may be there now.
+    WallTime asked_at;      // When its answer was last asked for.
+    // Since when a copy of a connected host's disk has answered there.
+    std::optional<WallTime> copy_since;
+  };
+
+  [[nodiscard]] HostList table() const { return {charter_.hosts, charter_.has_racks}; }
+  [[nodiscard]] Hello hello_of(HostId host, const Facts& facts, uint64_t disk) const;
+  void take_table(HostList table);
+  void note_change();
+  void warn_of_unsure_rack(HostId host);
+  // Of a host that has a disk. Call it until it is no longer under way.
+  HostAnswer name_rack(HostId host, const NamedRack& rack);
+  HostAnswer move(const HostRequest& request);
+  [[nodiscard]] HostId number_for(const HostAddress& address, const Contact& contact) const;
+  bool may_have_moved(HostId host, const HostAddress& address);
   void add_link(Contact contact);
   HostAnswer add(const HostRequest& request);
   HostAnswer drain(const std::string& name);
@@ -55,13 +72,10 @@ class HostDesk {
   // The lost host that has turned up at a drained one's address, or else that one. Call it until it has an answer.
   std::optional<HostId> host_at_address_of(HostId drained);
   void give_address(HostId host, const HostAddress& address);
-  void enter(HostId host, const HostAddress& address, const std::string& rack, const Facts& facts);
+  void enter(HostId host, const HostAddress& address, HostList greeted);
   // Takes back what `enter` did, unless the host has had a vote since.
   HostAnswer turn_away(HostId host, const HostAddress& address, HostAnswer refusal);
-  [[nodiscard]] bool counts(HostId host) const;
-  void note_disk(HostId host, uint64_t disk);
-  [[nodiscard]] std::optional<HostId> absent_host_on_machine(const Facts& facts) const;
-  void note_machine(HostId host, uint64_t machine_id, uint64_t disk);
+  void seat(HostId host);
   void publish_list();
   [[nodiscard]] bool is_committed() const { return committed_revision_ == charter_.revision; }
   [[nodiscard]] std::optional<std::string> why_needed_for_majority(HostId host) const;
@@ -78,17 +92,15 @@ class HostDesk {
   uint64_t committed_revision_ = 0;
   Join join_;
   Hosts uninformed_;
-  Hosts terminated_;                                    // Their agents have had SIGTERM.
-  std::map<HostId, bool> draining_;                     // And whether for good.
-  std::map<std::string, std::future<Contact>> checks_;  // Of the hosts to add, by address.
+  std::map<HostId, RackOfAgent> named_racks_;  // Until each has a vote.
+  std::map<std::string, Check> checks_;        // By address.
   std::map<HostId, ListedHost>
       entered_;  // Those that are being added and have no vote yet, as they were listed before.
   // By address, each with when it was last asked for. One is told once the ledger no longer lists its host.
   std::map<std::string, std::pair<HostAnswer, WallTime>> refusals_;
   Hosts vacant_;  // The numbers of new hosts that were turned away.
-  // Those that are drained, but keep their links until they have been told. Each with when it was, if it has been.
-  std::map<HostId, std::optional<WallTime>> releasing_;
-  HostNumbers numbers_;
+  // A drained host keeps its link until it has been told. Each has when it was, if it has been.
+  std::map<HostId, std::optional<WallTime>> farewells_;
   std::deque<Trunk> trunks_;
   std::deque<HostLink> links_;
 };

@@ -1,5 +1,7 @@
 #include "cluster/coordinator/host_link.h"
 
+#include <future>
+
 #include "cluster/protocol/roll_call.h"
 #include "cluster/transport/wire.h"
 
@@ -13,12 +15,11 @@ constexpr int kTimeoutsToDeliver = 3;
 }  // namespace
 
 HostLink::HostLink(const AddressBook& address_book, const SetupFile& setup, const Join& join, HostId host,
-                   Contact contact, HostNumbers& numbers, Mailbox& mailbox, Trunk& trunk, Listener& listener)
+                   Contact contact, Mailbox& mailbox, Trunk& trunk, Listener& listener)
     : address_book_(address_book),
       setup_(setup),
       join_(join),
       host_(host),
-      numbers_(numbers),
       mailbox_(mailbox),
       trunk_(trunk),
       listener_(listener) {
@@ -33,6 +34,11 @@ void HostLink::take_up(Contact contact) {
   redialling_ = {};
   // It was drained while the call was under way.
   if (address_book_.address_of(host_).host.empty()) {
+    return begin_redialling(kRedialEvery);
+  }
+  // The table may have changed while it joined.
+  if (const auto refusal = listener_.refusal_of(host_, contact.facts, contact.joined.vote.disk)) {
+    listener_.on_rejected(host_, *refusal);
     return begin_redialling(kRedialEvery);
   }
   // Heartbeats do not show that orders arrive: behind a wrong MTU, only the large ones are lost.
@@ -83,6 +89,18 @@ void HostLink::begin_redialling(Duration rest) {
   redialling_ = std::jthread([this, rest](const std::stop_token& stop) { redial(rest, stop); });
 }
 
+std::optional<std::string> HostLink::ask_listener(const Facts& facts, const std::stop_token& stop) {
+  const auto answer = std::make_shared<std::promise<std::optional<std::string>>>();
+  auto answered = answer->get_future();
+  mailbox_.post([this, answer, facts] { answer->set_value(listener_.refusal_of(host_, facts, facts.vote.disk)); });
+  while (answered.wait_for(kRedialEvery) != std::future_status::ready) {
+    if (stop.stop_requested()) {
+      return "the call was given up";
+    }
+  }
+  return answered.get();
+}
+
 void HostLink::redial(Duration rest, const std::stop_token& stop) {
   Join join = join_;
   join.host = host_;
@@ -98,10 +116,8 @@ void HostLink::redial(Duration rest, const std::stop_token& stop) {
     if (!contact->channel || address_book_.address_of(host_).host.empty()) {
       continue;
     }
-    if (numbers_.is_drained_and_wiped(contact->facts)) {
-      contact->reject("it has no data, and the machine id of a drained host; `simclock hosts DIR add` takes it in");
-    } else if (const auto problem = numbers_.claim(host_, contact->facts)) {
-      contact->reject(*problem);
+    if (const auto refusal = ask_listener(contact->facts, stop)) {
+      contact->reject(*refusal);
     }
     enlist(*contact, join, setup_, gives_up, stop);
     if (contact->channel) {

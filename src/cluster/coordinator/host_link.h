@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "cluster/coordinator/contact.h"
-#include "cluster/coordinator/host_numbers.h"
 #include "cluster/protocol/messages.h"
 #include "cluster/transport/trunk.h"
 
@@ -18,6 +17,8 @@ class HostLink {
   class Listener {
    public:
     virtual ~Listener() = default;
+    // Why the agent with these facts and this disk cannot be that host, if so.
+    virtual std::optional<std::string> refusal_of(HostId host, const Facts& facts, uint64_t disk) = 0;
     virtual void on_joined(HostId host, const Contact& contact) = 0;
     // It answers, but will not do.
     virtual void on_rejected(HostId host, const std::string& problem) = 0;
@@ -28,7 +29,7 @@ class HostLink {
 
   // `join` is for any host, and `contact` is how the first try to enlist the host went.
   HostLink(const AddressBook& address_book, const SetupFile& setup, const Join& join, HostId host, Contact contact,
-           HostNumbers& numbers, Mailbox& mailbox, Trunk& trunk, Listener& listener);
+           Mailbox& mailbox, Trunk& trunk, Listener& listener);
   HostLink(const HostLink&) = delete;
   ~HostLink() { hang_up(); }
 
@@ -42,13 +43,14 @@ class HostLink {
   void take_up(Contact contact);
   void begin_redialling(Duration rest);
   void redial(Duration rest, const std::stop_token& stop);
+  // From the thread that redials. Returns once the listener has answered, or that thread is to stop.
+  std::optional<std::string> ask_listener(const Facts& facts, const std::stop_token& stop);
   void hang_up();
 
   const AddressBook& address_book_;
   const SetupFile& setup_;
   const Join& join_;
   HostId host_;
-  HostNumbers& numbers_;
   Mailbox& mailbox_;
   Trunk& trunk_;
   Listener& listener_;

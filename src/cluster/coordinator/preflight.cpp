@@ -24,8 +24,8 @@ engine::PlanRequest preflight(scenario::Scenario& scenario, const RunSettings& s
     return plan_source.request(hosts);
   }
   Site site(cluster_file, {}, 0, "check");
-  warn_of(site.host_list(settings));
   const auto [setup, contacts] = site.survey_for_new_run(scenario, settings);
+  warn_of(site.host_list(settings));
   for (HostId host = 0; host < contacts.size(); ++host) {
     plan_source.note_host(host, contacts[host].facts);
     if (const auto difference = compare_traits(contacts[host].facts.traits, setup.traits)) {

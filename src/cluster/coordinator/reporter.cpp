@@ -75,8 +75,9 @@ Reporter::Reporter(ResultsFolder& folder, const scenario::Scenario& scenario, Su
   folder_.reserve_space();
 }
 
-void Reporter::on_joined(HostId host, const Facts& facts) {
+void Reporter::on_joined(HostId host, const ListedHost& listed, const Facts& facts) {
   const bool is_back = !hosts_[host].added || !hosts_[host].data_dir.empty();
+  hosts_[host].rack = listed.rack();
   hosts_[host].data_dir = facts.data_folder;
   hosts_[host].state = "waiting";
   rejected_.erase(host);
@@ -105,7 +106,7 @@ void Reporter::on_added(HostId host, const ListedHost& listed) {
   if (host == hosts_.size()) {
     hosts_.push_back({.name = host_name(host)});
   }
-  hosts_[host].rack = listed.rack;
+  hosts_[host].rack = listed.rack();
   hosts_[host].address = listed.address.text();
   hosts_[host].added = listed.was_added;
   hosts_[host].state = "waiting";
@@ -116,10 +117,15 @@ void Reporter::on_added(HostId host, const ListedHost& listed) {
 void Reporter::on_absent(HostId host, const ListedHost& listed) {
   hosts_[host] = {.name = host_name(host),
                   .address = listed.address.host.empty() ? "" : listed.address.text(),
-                  .state = listed.is_released() ? "drained" : "lost",
-                  .rack = listed.rack,
+                  .state = listed.is_drained() ? "drained" : "lost",
+                  .rack = listed.rack(),
                   .added = listed.was_added};
   summary_.hosts -= listed == ListedHost{} && host + 1 == summary_.hosts ? 1 : 0;
+  folder_.write(hosts_);
+}
+
+void Reporter::on_rack(HostId host, const std::string& rack) {
+  hosts_[host].rack = rack;
   folder_.write(hosts_);
 }
 

@@ -30,12 +30,12 @@ class Reporter {
 
   [[nodiscard]] const ProgressBoard& board() const { return board_; }
 
-  void on_joined(HostId host, const Facts& facts);
+  void on_joined(HostId host, const ListedHost& listed, const Facts& facts);
   void on_lost(HostId host, const std::string& cause);
   void on_rejected(HostId host, const std::string& problem);
   void on_added(HostId host, const ListedHost& listed);
   void on_absent(HostId host, const ListedHost& listed);
-  void on_rack(HostId host, const std::string& rack) { hosts_[host].rack = rack; }
+  void on_rack(HostId host, const std::string& rack);
   void on_drained(HostId host, bool for_good);
   void warn(const std::string& warning);
   // Also tells the user now, unless the summary has it already.

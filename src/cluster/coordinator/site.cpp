@@ -54,11 +54,10 @@ struct Numbering {
   }
 };
 
-// Which of the charter's hosts is at each address. Only one that shows no disk of the run is known by its address.
-// Unless a cluster file vouches for that, as it does for the first `listed`, its machine counts for more.
+// The number that the charter has for each address. A disk of the run keeps its own. Any other is called by that of the
+// address, and gets nothing else from it: see host_table.h.
 std::vector<std::optional<HostId>> recognise(const std::vector<Contact>& contacts,
-                                             const std::vector<HostAddress>& addresses, const Charter& charter,
-                                             size_t listed) {
+                                             const std::vector<HostAddress>& addresses, const Charter& charter) {
   const std::vector<ListedHost>& hosts = charter.hosts;
   Numbering known{std::vector<std::optional<HostId>>(contacts.size())};
   const auto offer = [&](size_t position, const auto& is_it) {
@@ -70,13 +69,6 @@ std::vector<std::optional<HostId>> recognise(const std::vector<Contact>& contact
   for (const size_t position : newest_first(contacts, addresses, charter)) {
     if (const Contact& contact = contacts[position]; contact.channel) {
       offer(position, [&](const ListedHost& host) { return host.disk == contact.facts.vote.disk; });
-    }
-  }
-  for (size_t position = listed; position < contacts.size(); ++position) {
-    const Facts& facts = contacts[position].facts;
-    const auto called = std::ranges::find(hosts, addresses[position], &ListedHost::address);
-    if (contacts[position].channel && called != hosts.end() && called->is_on_other_machine(facts.machine_id)) {
-      known.offer(position, host_on_machine(hosts, facts.machine_id, facts.vote.disk));
     }
   }
   for (size_t position = 0; position < contacts.size(); ++position) {
@@ -100,18 +92,6 @@ bool is_any_displaced(const std::vector<Contact>& contacts, const std::vector<Ho
   });
 }
 
-// What a cluster file says of a host. `machine_id` is 0 if nobody has answered there.
-void heed_file(ListedHost& host, const ListedHost& line, uint64_t machine_id) {
-  // A line that `hosts add` has overruled counts again once it changes.
-  if (host.address != line.address || host.overruled_rack != line.rack) {
-    host.machine_id = machine_id == 0 && host.rack == line.rack ? host.machine_id : machine_id;
-    host.rack = line.rack;
-    host.overruled_rack.reset();
-  }
-  host.is_spare = line.is_spare;
-  host.was_added = false;
-}
-
 }  // namespace
 
 Site::Site(const fs::path& cluster_file, const fs::path& results, uint32_t local_hosts, std::string run)
@@ -130,10 +110,10 @@ Site::Site(const fs::path& cluster_file, const fs::path& results, uint32_t local
   }
   for (const HostAddress& address : local_ ? local_->addresses() : listed_.hosts) {
     const size_t position = list_.hosts.size();
-    list_.hosts.push_back(
-        local_ ? ListedHost{address}
-               : ListedHost{address, listed_.racks[position], position >= listed_.hosts.size() - listed_.spares});
-    list_.hosts.back().disk = kAnyDisk;
+    list_.hosts.push_back({.address = address,
+                           .is_spare = !local_ && position >= listed_.hosts.size() - listed_.spares,
+                           .state = HostState::kMember,
+                           .disk = kAnyDisk});
   }
 }
 
@@ -150,9 +130,9 @@ std::vector<HostEntry> Site::host_entries(const HostList& list) const {
     entries.push_back({.name = host_name(host),
                        .address = its.address.host.empty() ? "" : its.address.text(),
                        .data_dir = local_ ? LocalAgents::data_folder(results_, host).string() : "",
-                       .state = its.is_released() ? "drained" : "lost",
+                       .state = its.is_drained() ? "drained" : "lost",
                        .pid = local_ ? local_->pid(host) : 0,
-                       .rack = its.rack,
+                       .rack = its.rack(),
                        .added = its.was_added});
   }
   return entries;
@@ -163,7 +143,8 @@ bool Site::file_agrees_with_ledger() const {
   std::vector<ListedHost> unlisted = charter.hosts;
   for (size_t line = 0; line < listed_.hosts.size(); ++line) {
     const auto is_as_listed = [&](const ListedHost& host) {
-      return host.address == listed_.hosts[line] && host.rack == listed_.racks[line] &&
+      return host.address == listed_.hosts[line] &&
+             (host.rack() == listed_.racks[line] || (host.named_rack.empty() && listed_.racks[line].empty())) &&
              host.is_spare == (line >= listed_.hosts.size() - listed_.spares);
     };
     if (std::erase_if(unlisted, is_as_listed) == 0) {
@@ -172,7 +153,7 @@ bool Site::file_agrees_with_ledger() const {
   }
   return listed_.copies.value_or(charter.settings.copies) == charter.settings.copies &&
          std::ranges::all_of(unlisted, [](const ListedHost& host) {
-           return host.was_added || host.is_drained || host.address.host.empty();
+           return host.was_added || host.is_barred() || host.address.host.empty();
          });
 }
 
@@ -189,7 +170,7 @@ void Site::reap() {
 
 std::pair<Setup, std::vector<Contact>> Site::survey_for_new_run(const scenario::Scenario& scenario,
                                                                 const RunSettings& settings,
-                                                                const std::vector<BundleEntry>* bundle) const {
+                                                                const std::vector<BundleEntry>* bundle) {
   const uint32_t hosts = address_book_.addresses.size();
   AddressBook address_book = address_book_;
   address_book.host_timeout = std::max(address_book.host_timeout, settings.host_timeout);
@@ -206,10 +187,62 @@ std::pair<Setup, std::vector<Contact>> Site::survey_for_new_run(const scenario::
       contact.reject(*why);
     }
   }
+  for (HostId host = 0; !local_ && host < hosts; ++host) {
+    Contact& contact = result.second[host];
+    if (const auto why = contact.channel ? note_rack(host, contact.facts, {listed_.racks[host]}) : std::nullopt) {
+      contact.reject(*why);
+    }
+  }
   if (const std::string problems = list_problems(address_book_, result.second); !problems.empty()) {
     throw InputError(problems);
   }
   return result;
+}
+
+// The table takes the disk only once it has joined, since it may be a copy that is then renamed.
+std::optional<std::string> Site::note_rack(HostId host, const Facts& facts, NamedRack named) {
+  ListedHost& its = list_.hosts[host];
+  const Greeted greeted = greet({{its}}, {0, facts.vote.disk, facts.rack, std::move(named)}, {});
+  if (const ListedHost& after = greeted.table.hosts.front(); !greeted.refusal) {
+    named_racks_[host] = {facts.instance, {after.named_rack, true}};
+    list_.has_racks |= greeted.table.has_racks;
+    if (its.disk.value_or(kAnyDisk) == kAnyDisk) {
+      its.named_rack = after.named_rack;
+      its.stated_rack = after.stated_rack;
+    }
+  }
+  return greeted.refusal;
+}
+
+// A file that the user has not named may be older than the disks at its addresses.
+void Site::settle_racks(const std::vector<Contact>& contacts, Lineup lineup) {
+  const bool is_named = lineup == Lineup::kOfNamedFile;
+  std::vector<std::string> refusals;
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    ListedHost& its = list_.hosts[host];
+    const size_t line = std::ranges::find(listed_.hosts, its.address) - listed_.hosts.begin();
+    const std::string in_file = line < listed_.hosts.size() && !is_hint_ ? listed_.racks[line] : "";
+    const bool differs = !in_file.empty() && !its.rack().empty() && in_file != its.rack();
+    const Facts& facts = contacts[host].facts;
+    if (!contacts[host].channel) {
+      // Either the host has moved, or the line is for another disk.
+      if (is_named && differs && !its.is_barred()) {
+        its.named_rack.clear();
+      }
+      continue;
+    }
+    const bool has_moved = std::ranges::count(ledger_.charter.hosts, its.address, &ListedHost::address) == 0;
+    const auto refusal = note_rack(host, facts, is_named ? NamedRack{in_file, has_moved} : NamedRack{});
+    const std::string& in_run = facts.rack.empty() && !refusal ? named_racks_.at(host).rack.name : facts.rack;
+    if (refusal && is_named) {
+      refusals.push_back(fmt::format("{} ({}): {}", host_name(host), its.address.text(), *refusal));
+    } else if (!refusal && !in_file.empty() && !in_run.empty() && in_file != in_run) {
+      unheeded_racks_.push_back(describe_unheeded_rack(its.address, in_file, in_run));
+    }
+  }
+  if (!refusals.empty()) {
+    throw InputError(fmt::format("{}", fmt::join(refusals, "\n")));
+  }
 }
 
 void Site::search(Reach reach, const std::function<std::map<HostId, Vote>(const AddressBook&)>& ask) {
@@ -237,7 +270,7 @@ void Site::search(Reach reach, const std::function<std::map<HostId, Vote>(const 
     more.clear();
     for (const ListedHost& host : ledger_.charter.hosts) {
       const bool is_found = std::ranges::any_of(votes, [&](const auto& each) { return each.second.disk == host.disk; });
-      if (!local_ && !is_found && !host.is_drained && (host.was_added || reach == Reach::kAllHosts)) {
+      if (!local_ && !is_found && !host.is_barred() && (host.was_added || reach == Reach::kAllHosts)) {
         more.push_back(host.address);
       }
     }
@@ -276,7 +309,7 @@ std::vector<Contact> Site::arrange(std::vector<Contact> contacts, const std::vec
   std::ranges::for_each(kept, [&](size_t position) { numbering.offer(position, known[position]); });
   std::ranges::for_each(kept, [&](size_t position) { numbering.offer(position, contacts[position].facts.host); });
   for (HostId number = 0; number < ledger_.charter.hosts.size(); ++number) {
-    if (ledger_.charter.hosts[number].is_drained) {
+    if (ledger_.charter.hosts[number].is_barred()) {
       numbering.taken.insert(number);
     }
   }
@@ -294,11 +327,8 @@ std::vector<Contact> Site::arrange(std::vector<Contact> contacts, const std::vec
     ListedHost& host = list_.hosts[number];
     host = known[position] ? ledger_.charter.hosts[number] : ListedHost{};
     if (position < in_file.size() && !(is_hint_ && known[position])) {
-      heed_file(host, in_file[position], contacts[position].facts.machine_id);
-    } else if (const auto former =
-                   std::ranges::find(ledger_.charter.hosts, address_book_.addresses[position], &ListedHost::address);
-               known[position] && former != ledger_.charter.hosts.end() && host.address != former->address) {
-      host.set_listed_rack(former->listed_rack());
+      host.is_spare = in_file[position].is_spare;
+      host.was_added = false;
     }
     host.address = address_book_.addresses[position];
     by_number[number] = std::move(contacts[position]);
@@ -314,11 +344,11 @@ std::vector<Contact> Site::survey_run() {
   if (local_) {
     return contacts;
   }
-  const auto known = recognise(contacts, address_book_.addresses, ledger_.charter, listed_.hosts.size());
+  const auto known = recognise(contacts, address_book_.addresses, ledger_.charter);
   const Hosts answering = answering_hosts(contacts);
   return arrange(std::move(contacts), known, [&](size_t position) {
     const std::optional<HostId> number = known[position];
-    return answering.contains(position) || (number ? !ledger_.charter.hosts[*number].is_released() : position < given);
+    return answering.contains(position) || (number ? !ledger_.charter.hosts[*number].is_drained() : position < given);
   });
 }
 
@@ -333,8 +363,15 @@ std::vector<Contact> Site::survey_to_resume(Lineup lineup) {
       list_.hosts[host].address = address_book_.addresses[host];
     }
   } else {
-    const auto known = recognise(contacts, address_book_.addresses, ledger_.charter, listed_.hosts.size());
+    auto known = recognise(contacts, address_book_.addresses, ledger_.charter);
     const Hosts answering = answering_hosts(contacts);
+    // A drained host's address is not called unless the user lists it. Another disk there is a new host.
+    for (const HostId position : lineup == Lineup::kOfNamedFile ? answering : Hosts{}) {
+      if (std::optional<HostId>& number = known[position];
+          number && chartered[*number].is_barred() && chartered[*number].disk != contacts[position].facts.vote.disk) {
+        number.reset();
+      }
+    }
     contacts = arrange(std::move(contacts), known, [&](size_t position) {
       const std::optional<HostId> number = known[position];
       if (is_hint_ && !number && !answering.contains(position)) {
@@ -348,7 +385,7 @@ std::vector<Contact> Site::survey_to_resume(Lineup lineup) {
     // A drained disk is remembered, so that it stays out wherever it turns up. Only a user leaves any other host out.
     for (HostId number = 0; number < chartered.size(); ++number) {
       const bool is_free = number >= contacts.size() || list_.hosts[number].address.host.empty();
-      if (ListedHost host = chartered[number]; is_free && (host.is_drained || lineup == Lineup::kOfLedger)) {
+      if (ListedHost host = chartered[number]; is_free && (host.is_barred() || lineup == Lineup::kOfLedger)) {
         if (std::ranges::count(list_.hosts, host.address, &ListedHost::address) > 0 ||
             (lineup != Lineup::kOfLedger && !host.was_added)) {
           host.address = {};
@@ -360,9 +397,17 @@ std::vector<Contact> Site::survey_to_resume(Lineup lineup) {
     }
   }
   for (HostId host = 0; host < contacts.size(); ++host) {
-    if (list_.hosts[host].is_drained) {
+    ListedHost& its = list_.hosts[host];
+    if (its.is_barred()) {
       contacts[host] = {};
     }
+    // Whoever wants a host to leave asks each coordinator anew.
+    its.state = its.state == HostState::kLeaving ? HostState::kMember : its.state;
+    its.had_sigterm = its.may_return();
+  }
+  list_.has_racks = ledger_.charter.has_racks;
+  if (!local_) {
+    settle_racks(contacts, lineup);
   }
   address_book_.addresses = list_.addresses();
   return contacts;

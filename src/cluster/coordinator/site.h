@@ -58,6 +58,11 @@ class Site {
   [[nodiscard]] const AddressBook& address_book() const { return address_book_; }
   [[nodiscard]] HostList host_list(const RunSettings& settings) const;
   [[nodiscard]] std::vector<HostEntry> host_entries(const HostList& list) const;
+  // Both as the last survey for `run` or `resume` has found them. The second has a warning for each line of a cluster
+  // file that differs from the run, and that the user has not given to this command.
+  [[nodiscard]] const std::map<HostId, RackOfAgent>& named_racks() const { return named_racks_; }
+  [[nodiscard]] const std::vector<std::string>& unheeded_racks() const { return unheeded_racks_; }
+  [[nodiscard]] const scenario::ClusterFile& file() const { return listed_; }
   // If the cluster file says.
   [[nodiscard]] std::optional<uint32_t> copies() const { return listed_.copies; }
   // In its hosts, their racks and roles, and the copies. Call it after a search.
@@ -70,7 +75,7 @@ class Site {
   // Throws InputError, which names every host that will not do.
   [[nodiscard]] std::pair<Setup, std::vector<Contact>> survey_for_new_run(
       const scenario::Scenario& scenario, const RunSettings& settings,
-      const std::vector<BundleEntry>* bundle = nullptr) const;
+      const std::vector<BundleEntry>* bundle = nullptr);
   // How every command finds a run that exists. `ask` gets the votes of the hosts that answer, by any numbers. It is
   // called again, with more addresses, for as long as the ledger that prevails names hosts that have not been found.
   void search(Reach reach, const std::function<std::map<HostId, Vote>(const AddressBook&)>& ask);
@@ -82,6 +87,7 @@ class Site {
   // may reorder the address book, and leave gaps in it. The first is for reading, and has all that answer, even drained
   // ones.
   std::vector<Contact> survey_run();
+  // Throws InputError if a file that the user has named disagrees with an agent or the run about a rack.
   std::vector<Contact> survey_to_resume(Lineup lineup);
   // As the surveyed cluster file gives them. A host that it leaves out keeps the one that it began with.
   [[nodiscard]] Roles roles_in(const Setup& setup) const;
@@ -97,6 +103,9 @@ class Site {
   // ledger.
   std::vector<Contact> arrange(std::vector<Contact> contacts, const std::vector<std::optional<HostId>>& known,
                                const std::function<bool(size_t position)>& keeps);
+  // Greets the agent that has answered as `host`. Returns why it is refused, if it is.
+  std::optional<std::string> note_rack(HostId host, const Facts& facts, NamedRack named);
+  void settle_racks(const std::vector<Contact>& contacts, Lineup lineup);
   // A small file of the run's folder there. Empty if the host does not give it.
   [[nodiscard]] std::string fetch_file(HostId host, const Facts& facts, const std::string& name) const;
 
@@ -108,6 +117,8 @@ class Site {
   HostList list_;
   Ledger ledger_;
   std::vector<HostAddress> left_out_;
+  std::map<HostId, RackOfAgent> named_racks_;
+  std::vector<std::string> unheeded_racks_;
 };
 
 std::map<HostId, Vote> votes_of(const std::vector<Contact>& contacts);

@@ -14,7 +14,7 @@ namespace {
 std::vector<HostAddress> new_addresses(const Canvass& found, const AddressBook& hosts) {
   std::vector<HostAddress> addresses;
   for (const ListedHost& host : found.ledger().charter.hosts) {
-    const auto position = host.disk && !host.is_drained ? found.position_of_disk(*host.disk) : std::nullopt;
+    const auto position = host.disk && !host.is_barred() ? found.position_of_disk(*host.disk) : std::nullopt;
     if (position && hosts.addresses[*position] != host.address) {
       addresses.push_back(hosts.addresses[*position]);
     }

@@ -110,7 +110,12 @@ class Departure {
     const bool is_news = prevails(found.ledger(), own);
     const Ledger& newest = is_news ? found.ledger() : own;
     is_looked_after_ = newest.custody.is_with_hosts() || found.is_with_command();
-    return is_news && (is_finished(newest) || (!has_lost_vote_ && found.has_released(seat.vote.disk)));
+    const bool is_released = is_news && !has_lost_vote_ && found.has_released(seat.vote.disk);
+    // At the next SIGTERM, those who can tell may be gone.
+    if (is_released) {
+      agent_.note_release(run_, seat.vote);
+    }
+    return is_released || (is_news && is_finished(newest));
   }
 
   Agent& agent_;

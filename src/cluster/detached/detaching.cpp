@@ -8,6 +8,7 @@
 #include "cluster/coordinator/existing_run.h"
 #include "cluster/detached/deputy.h"
 #include "cluster/detached/onlooker.h"
+#include "cluster/detached/rack_check.h"
 
 namespace simclock::cluster {
 namespace {
@@ -102,6 +103,12 @@ class Mirror {
       gathering_ =
           std::async(std::launch::async, gather_so_far, folder_.path(), hosts, summary_, stopping_.get_token());
     }
+  }
+
+  void warn(const std::string& warning) {
+    add_warning(summary_, warning);
+    invocation_.observer.on_news(warning);
+    folder_.write(summary_);
   }
 
   Summary finish() {
@@ -222,12 +229,15 @@ Summary attach_run(const Invocation& invocation, const std::string& run) {
   onlooker.require_detached();
   remember_file_of_reader(summary, invocation, onlooker.site());
   Mirror mirror(folder, summary, invocation);
+  RackCheck racks(onlooker, !invocation.cluster_file.empty(), std::bind_front(&Mirror::warn, &mirror));
   while (!onlooker.is_over() && !onlooker.has_given_up() && invocation.interrupts() == 0) {
     mirror.show(onlooker.bulletin(), onlooker.coordinator(), onlooker.describe_wait());
+    racks.pass_on();
     mirror.keep_gathering(onlooker.hosts());
     std::this_thread::sleep_for(kLookEvery);
     onlooker.look();
   }
+  racks.conclude();
   if (!onlooker.is_over()) {
     folder.write(summary = mirror.finish());
     if (onlooker.has_given_up()) {

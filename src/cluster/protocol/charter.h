@@ -12,28 +12,59 @@
 
 namespace simclock::cluster {
 
+enum class HostState : uint8_t {
+  kJoining,  // It has had no vote yet, so it counts in no majority.
+  kMember,   // Whether it answers or is lost.
+  kLeaving,  // Its guests and copies are being moved. The next coordinator takes it for a member, until asked again.
+  kDrained,  // The run needs nothing that it has.
+};
+
+// Only `greet`, in host_table.h, gives a host its disk and its rack.
 struct ListedHost {
   scenario::HostAddress address;  // Where it was last reached. Empty for a number that no host has now.
-  std::string rack;               // A host without one shares it with no other.
   bool is_spare = false;
-  bool was_added = false;        // In mid-run, so the cluster file may not list it.
-  bool is_drained = false;       // It is not called, though the cluster file may list it.
-  bool has_left = false;         // It is drained only until its agent starts again.
-  std::optional<uint64_t> disk;  // By which it is known. None until it has joined, unless the run began on it.
-  // Tells the rack of an empty disk. Agents on one machine or on clones share it, and 0 is for one that is not known.
-  uint64_t machine_id = 0;
-  std::optional<std::string> overruled_rack;  // That of this address in the cluster file, if the host is in another.
+  bool was_added = false;  // In mid-run, so the cluster file may not list it.
+  HostState state = HostState::kJoining;
+  bool had_sigterm = false;        // Once drained, it is then taken back if its agent starts again.
+  std::optional<uint64_t> disk;    // By which it is known. None until it has answered, unless the run began on it.
+  std::string named_rack;          // What a user has said of this disk.
+  std::string stated_rack;         // What its agent said when it last joined.
+  bool left_before_drain = false;  // Set only by formats before the tenth, whose seals depend on it.
 
-  [[nodiscard]] std::string listed_rack() const { return overruled_rack.value_or(rack); }
-  void set_listed_rack(const std::string& listed) {
-    overruled_rack = listed == rack ? std::nullopt : std::optional(listed);
+  // Empty if it is not sure.
+  [[nodiscard]] const std::string& rack() const { return stated_rack.empty() ? named_rack : stated_rack; }
+  // In the majority of all hosts.
+  [[nodiscard]] bool counts() const { return state == HostState::kMember || state == HostState::kLeaving; }
+  [[nodiscard]] bool is_drained() const { return state == HostState::kDrained; }
+  // It is not called, though the cluster file may list it.
+  [[nodiscard]] bool is_barred() const { return is_drained() && !had_sigterm; }
+  [[nodiscard]] bool may_return() const { return is_drained() && had_sigterm; }
+  bool operator==(const ListedHost&) const = default;
+
+  template <class Archive>
+  void serialize(Archive& archive) {
+    if (const auto* stored = dynamic_cast<const StoredFormat*>(&archive); stored != nullptr && stored->version < 10) {
+      return serialize_as_flags(archive);
+    }
+    archive(address, is_spare, was_added, state, had_sigterm, disk, named_rack, stated_rack, left_before_drain);
   }
 
-  [[nodiscard]] bool is_released() const { return is_drained || has_left; }
-  [[nodiscard]] bool is_on_other_machine(uint64_t id) const { return machine_id != 0 && machine_id != id; }
-  bool operator==(const ListedHost&) const = default;
-  SIMCLOCK_FIELDS(address, rack, is_spare, was_added, is_drained, SinceFormat(7, has_left), SinceFormat(7, disk),
-                  SinceFormat(9, machine_id), SinceFormat(9, overruled_rack))
+ private:
+  // Formats before the tenth are read so, and every seal is made so.
+  template <class Archive>
+  void serialize_as_flags(Archive& archive) {
+    bool is_out = is_barred();
+    bool has_left = may_return() || left_before_drain;
+    uint64_t machine_id = 0;
+    std::optional<std::string> overruled_rack;
+    archive(address, named_rack, is_spare, was_added, is_out, SinceFormat(7, has_left), SinceFormat(7, disk),
+            SinceFormat(9, machine_id), SinceFormat(9, overruled_rack));
+    if constexpr (Archive::is_loading::value) {
+      state = is_out || has_left ? HostState::kDrained : disk ? HostState::kMember : HostState::kJoining;
+      had_sigterm = has_left && !is_out;
+      left_before_drain = has_left && is_out;
+    }
+  }
 };
 
 // Those that `resume` may change.
@@ -51,12 +82,13 @@ struct ChangeableSettings {
 struct Charter {
   std::vector<ListedHost> hosts;  // By number.
   ChangeableSettings settings;
-  uint64_t revision = 0;  // Counts its coordinator's changes.
+  uint64_t revision = 0;   // Counts its coordinator's changes.
+  bool has_racks = false;  // As in a HostList.
 
   [[nodiscard]] bool says_the_same_as(const Charter& other) const {
     return hosts == other.hosts && settings == other.settings;
   }
-  SIMCLOCK_FIELDS(hosts, settings, revision)
+  SIMCLOCK_FIELDS(hosts, settings, revision, SinceFormat(10, has_racks))
 };
 
 // A coordinator's JSON documents, less all that can be worked out from the records. Each may be empty.

@@ -70,7 +70,8 @@ bool rests_on_one_of_two(const Ledger& ledger, const std::map<HostId, Vote>& vot
   const Electorate voters = voters_of(votes);
   // One that had left would have been taken back if the run had gone on, and would then have a later ledger.
   const auto is_back = [&](const ListedHost& host) {
-    return host.has_left && host.disk && std::ranges::count(voters, *host.disk, &Electorate::value_type::second) > 0;
+    return host.may_return() && host.disk &&
+           std::ranges::count(voters, *host.disk, &Electorate::value_type::second) > 0;
   };
   return all.size() == 2 && seat_voters(all, voters).size() == 1 && !lacking_quorum(ledger, votes) &&
          std::ranges::none_of(ledger.charter.hosts, is_back);

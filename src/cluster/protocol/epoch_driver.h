@@ -59,6 +59,8 @@ class EpochDriver {
   [[nodiscard]] bool is_settled() const;
   // It has promised this epoch. `clock` is the slowest worker's.
   void admit(HostId host, uint64_t disk, Instant clock, WallTime now);
+  // A member's rack has changed. Nothing more counts as saved until the copies lie where that calls for.
+  void place_copies_anew(WallTime now);
   // It has no guests, and is voted out once the other members have its copies.
   void retire(HostId host, WallTime now);
   // Those that cannot leave after all, and why.

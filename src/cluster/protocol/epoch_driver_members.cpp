@@ -57,16 +57,19 @@ void EpochDriver::admit(HostId host, uint64_t disk, Instant clock, WallTime now)
     checkpoint_soon();
   }
   if (spread_of(team_.roster, team_.members, team_.wanted_copies) != before) {
-    propose_voters({}, {}, now);
-    repair_again();
+    place_copies_anew(now);
   }
+}
+
+void EpochDriver::place_copies_anew(WallTime now) {
+  propose_voters({}, {}, now);
+  repair_again();
 }
 
 void EpochDriver::retire(HostId host, WallTime now) {
   team_.leaving.insert(host);
   if (team_.members.erase(host) > 0) {
-    propose_voters({}, {}, now);
-    repair_again();
+    place_copies_anew(now);
   }
 }
 

@@ -41,14 +41,18 @@ void EpochDriver::warn_of_one_rack() const {
     team_.io.warn("all copies of some files lay in one rack, since no disk in another had room for them");
   }
   if (team_.keeps_two_copies() && spread_of(team_.roster, team_.keepers(), team_.copies()).racks == 1) {
-    const std::string& rack = team_.roster.of(*team_.members.begin()).rack;
+    const Hosts keepers = team_.keepers();
+    const auto is_unsure = [&](HostId host) { return team_.roster.of(host).rack.empty(); };
+    const std::string& rack = team_.roster.of(*keepers.begin()).rack;
     const auto is_elsewhere = [&](const HostStanding& its) { return its.is_listed && its.rack != rack; };
-    team_.io.warn(
-        team_.roster.where(is_elsewhere).empty()
-            ? describe_only_rack(rack)
-            : fmt::format(
-                  "only hosts of rack {} were left, so all copies may be lost together until one of another rack joins",
-                  rack));
+    if (std::ranges::any_of(keepers, is_unsure)) {
+      team_.io.warn("no two hosts were sure to be in different racks, so all copies may be lost together");
+    } else if (team_.roster.where(is_elsewhere).empty()) {
+      team_.io.warn(describe_only_rack(rack));
+    } else {
+      team_.io.warn(fmt::format(
+          "only hosts of rack {} were left, so all copies may be lost together until one of another rack joins", rack));
+    }
   }
 }
 

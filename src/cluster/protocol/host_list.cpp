@@ -10,7 +10,7 @@ namespace simclock::cluster {
 std::vector<scenario::HostAddress> HostList::addresses() const {
   std::vector<scenario::HostAddress> all;
   for (const ListedHost& host : hosts) {
-    all.push_back(host.is_drained ? scenario::HostAddress{} : host.address);
+    all.push_back(host.is_barred() ? scenario::HostAddress{} : host.address);
   }
   return all;
 }
@@ -25,29 +25,31 @@ bool add_addresses(std::vector<scenario::HostAddress>& all, const std::vector<sc
   return all.size() > before;
 }
 
-std::optional<HostId> host_on_machine(const std::vector<ListedHost>& hosts, uint64_t machine_id, uint64_t disk) {
-  std::map<std::pair<bool, bool>, Hosts> by_likeness;
-  for (HostId host = 0; host < hosts.size(); ++host) {
-    if (const ListedHost& its = hosts[host]; its.machine_id == machine_id) {
-      by_likeness[{its.disk == disk, !its.is_drained}].insert(host);
-    }
-  }
-  if (by_likeness.empty()) {
-    return std::nullopt;
-  }
-  const Hosts& likeliest = by_likeness.rbegin()->second;
-  return likeliest.size() == 1 ? std::optional(*likeliest.begin()) : std::nullopt;
-}
-
 HostList in_local_racks(HostList list, uint32_t racks) {
   for (size_t host = 0; racks > 0 && host < list.hosts.size(); ++host) {
-    list.hosts[host].rack = std::to_string(host * racks / list.hosts.size());
+    list.hosts[host].named_rack = std::to_string(host * racks / list.hosts.size());
+    list.has_racks = true;
   }
   return list;
 }
 
 std::string describe_only_rack(const std::string& rack) {
   return fmt::format("all hosts are in rack {}, so all copies may be lost together", rack);
+}
+
+std::string describe_unsure_rack(HostId host, const scenario::HostAddress& address) {
+  return fmt::format(
+      "{0} ({1}) has no sure rack, so it counts as no second rack. Start its agent with `--rack NAME`, or give "
+      "`simclock hosts DIR add {1} --rack NAME`",
+      host_name(host), address.text());
+}
+
+std::string describe_unheeded_rack(const scenario::HostAddress& address, const std::string& in_file,
+                                   const std::string& in_run) {
+  return fmt::format(
+      "the cluster file puts {0} in rack {1}, but the host that answers there is in rack {2}, and stays so. Correct "
+      "the file, or start the agent with `--rack {1}` if the host has moved",
+      address.text(), in_file, in_run);
 }
 
 std::vector<std::string> find_weak_spots(const HostList& list, uint32_t copies) {
@@ -64,7 +66,10 @@ std::vector<std::string> find_weak_spots(const HostList& list, uint32_t copies) 
   std::map<std::string, Hosts> racks;
   for (HostId host = 0; host < hosts; ++host) {
     all[host] = kAnyDisk;
-    racks[list.hosts[host].rack].insert(host);
+    racks[list.hosts[host].rack()].insert(host);
+    if (list.has_racks && list.hosts[host].rack().empty()) {
+      lines.push_back(describe_unsure_rack(host, list.hosts[host].address));
+    }
   }
   racks.erase("");
   for (const auto& [rack, its] : racks) {

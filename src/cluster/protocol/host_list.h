@@ -11,10 +11,11 @@ namespace simclock::cluster {
 // The hosts that a coordinator calls, by number. As an order, it tells an agent where to call them.
 struct HostList {
   std::vector<ListedHost> hosts;
+  bool has_racks = false;  // Some host has had one, though it may be gone.
 
   // Empty for those that are not to be called.
   [[nodiscard]] std::vector<scenario::HostAddress> addresses() const;
-  SIMCLOCK_FIELDS(hosts)
+  SIMCLOCK_FIELDS(hosts, has_racks)
 };
 
 // Any agent passes it on to its coordinator. It is repeated for as long as the answer is kUnderWay.
@@ -23,12 +24,14 @@ struct HostRequest {
     kAdd,
     kDrain,
     kLeave,  // Drains the sender, which is taken back if it starts again.
+    kMove,   // The host with `disk` now stands in `rack`.
   };
   Kind kind = Kind::kAdd;
   std::string host;  // As the user named it.
   std::string rack;
+  uint64_t disk = kAnyDisk;
   uint64_t id = 0;
-  SIMCLOCK_FIELDS(kind, host, rack, id)
+  SIMCLOCK_FIELDS(kind, host, rack, disk, id)
 };
 
 struct HostAnswer {
@@ -45,13 +48,14 @@ struct HostAnswer {
 // Those that it lacks, unless they are empty. Returns whether there were any.
 bool add_addresses(std::vector<scenario::HostAddress>& all, const std::vector<scenario::HostAddress>& more);
 
-// The host whose machine an agent is on, if that shows. It may have been called as another, since addresses change.
-std::optional<HostId> host_on_machine(const std::vector<ListedHost>& hosts, uint64_t machine_id, uint64_t disk);
-
 // Deals the hosts out among so many racks, in order. With none, it changes nothing.
 HostList in_local_racks(HostList list, uint32_t racks);
 
 std::string describe_only_rack(const std::string& rack);
+std::string describe_unsure_rack(HostId host, const scenario::HostAddress& address);
+// Of a line in a cluster file that was not given for the disk that is there now.
+std::string describe_unheeded_rack(const scenario::HostAddress& address, const std::string& in_file,
+                                   const std::string& in_run);
 
 // A line for each loss that the racks or `copies` lead users to think that a run on these hosts would get through, and
 // that it would not. Throws InputError if there are too few hosts for the copies.

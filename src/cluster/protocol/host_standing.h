@@ -21,7 +21,7 @@ struct HostStanding {
 
   bool is_listed = false;  // Whether it answers or not.
   uint32_t machine = 0;
-  std::string rack;  // As in a ListedHost.
+  std::string rack;  // Empty if it is not sure.
 
   WallTime last_heard;
   bool went_silent = false;  // It may be alive behind a cut, unlike one whose connection closed.

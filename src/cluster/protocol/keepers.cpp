@@ -56,14 +56,21 @@ class KeeperChoice {
       roomy.insert(holders.begin(), holders.end());
     }
     const HostId first = *keepers.begin();
-    for (size_t copy = 1; copy < team_.copies(); ++copy) {
-      // A copy that is refused is none.
-      const Hosts fitting = only(candidates, [&](HostId host) {
+    // A copy that is refused is none.
+    const auto with_room = [&] {
+      return only(candidates, [&](HostId host) {
         return !keepers.contains(host) && (holders.contains(host) || unseen_bytes(host, file) <= room_[host]);
       });
+    };
+    for (size_t copy = 1; copy < team_.copies(); ++copy) {
+      const Hosts fitting = with_room();
       keeping_.fits &= !fitting.empty();
       keepers.insert(next_keeper(team_.roster, {keepers, fitting.empty() ? candidates : fitting, roomy, convenience})
                          .value_or(first));
+    }
+    if (spread_of(team_.roster, keepers, team_.copies()).racks < racks_) {
+      keepers.insert(
+          extra_keeper(team_.roster, {keepers, with_room(), roomy, convenience}, team_.copies()).value_or(first));
     }
     if (const size_t racks = spread_of(team_.roster, keepers, team_.copies()).racks; racks < racks_) {
       keeping_.crowded[file.name] = racks;

@@ -38,6 +38,12 @@ class Leader {
     roster_.of(host).rack = rack;
     roster_.of(host).is_unlike = is_unlike;
   }
+  void expect_racks() { roster_.expect_racks(); }
+  // Of a host that is connected. Call it only while the driver is settled.
+  void move_to_rack(HostId host, const std::string& rack) {
+    roster_.of(host).rack = rack;
+    driver_.value().place_copies_anew(now_);
+  }
   // `vote` is what the host had on its disk when it was reached.
   void on_connected(HostId host, uint32_t machine, const Vote& vote);
 

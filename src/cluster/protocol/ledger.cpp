@@ -27,7 +27,7 @@ Hosts hosts_of(const Electorate& electorate) {
 Electorate undrained_hosts(const Charter& charter) {
   Electorate undrained;
   for (HostId host = 0; host < charter.hosts.size(); ++host) {
-    if (const ListedHost& its = charter.hosts[host]; its.disk && !its.is_released()) {
+    if (const ListedHost& its = charter.hosts[host]; its.disk && its.counts()) {
       undrained.emplace(host, *its.disk);
     }
   }

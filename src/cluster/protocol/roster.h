@@ -59,6 +59,9 @@ class Roster {
   [[nodiscard]] const StockBook& stocks() const { return stocks_; }
   // Of a host that has been connected.
   [[nodiscard]] uint32_t machine_of(HostId host) const { return of(host).machine; }
+  // From then on, a host without a sure rack may be in any.
+  void expect_racks() { has_racks_ = true; }
+  [[nodiscard]] bool has_racks() const { return has_racks_; }
   [[nodiscard]] bool share_a_rack(HostId one, HostId other) const {
     return !of(one).rack.empty() && of(one).rack == of(other).rack;
   }
@@ -71,6 +74,7 @@ class Roster {
   };
 
   Duration host_timeout_;
+  bool has_racks_ = false;
   Hosts connected_;
   std::map<HostId, HostStanding> standings_;
   std::optional<Instant> bars_lifted_at_;

@@ -37,6 +37,7 @@ struct Team {
     for (size_t copy = 1; copy < copies(); ++copy) {
       choice.keepers.insert(next_keeper(roster, choice).value_or(owner));
     }
+    choice.keepers.insert(extra_keeper(roster, choice, copies()).value_or(owner));
     choice.keepers.erase(owner);
     return choice.keepers;
   }

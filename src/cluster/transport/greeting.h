@@ -110,8 +110,9 @@ using Traits = std::map<std::string, uint64_t>;
 struct Facts {
   uint32_t wire_version = kWireVersion;
   uint64_t build = 0;
-  uint64_t instance = 0;    // Tells one agent from another, whatever names they are reached by.
-  uint64_t machine_id = 0;  // See ListedHost.
+  uint64_t instance = 0;  // Tells one agent from another, whatever names they are reached by.
+  std::string rack;       // By its `--rack`.
+  bool had_sigterm = false;
   std::string data_folder;
   Capacity capacity;
   std::optional<std::string> defect;  // Why it cannot run guests at all.
@@ -132,7 +133,7 @@ struct Facts {
   bool has_lost_vote = false;
   std::optional<Ledger> lost_ledger;
   std::optional<std::string> failure;  // Why it could not find out. Nothing else is then told.
-  SIMCLOCK_FIELDS(wire_version, build, instance, machine_id, data_folder, capacity, defect, defect_for_vms,
+  SIMCLOCK_FIELDS(wire_version, build, instance, rack, had_sigterm, data_folder, capacity, defect, defect_for_vms,
                   fingerprints, traits, round_trip, core_time, host, founded_as, vote, inventory, setup_checksum,
                   is_at_work, may_be_old, has_lost_vote, lost_ledger, failure)
 };

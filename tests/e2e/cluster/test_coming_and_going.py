@@ -30,8 +30,9 @@ def kill(run):
 
 def test_every_host_may_be_replaced_without_a_recovery(simclock, make_rig):
     rig = make_rig(4)
+    cluster = rig.cluster_file([0, 1], racks="ab")
     with simclock.held_at(1) as gate:
-        run = rig.start(TICKERS, cluster=rig.cluster_file([0, 1]), checkpoint_every="1h", host_timeout="1h")
+        run = rig.start(TICKERS, cluster=cluster, checkpoint_every="1h", host_timeout="1h")
         for old, new in [(0, 2), (1, 3)]:
             until(run, lambda line: line["saved_until_ns"] == gate.nanoseconds)
             assert f"host{new} is a member" in change(rig, run, "add", new, rack=f"r{new}")
@@ -42,8 +43,9 @@ def test_every_host_may_be_replaced_without_a_recovery(simclock, make_rig):
             shutil.rmtree(rig.data(old))
             gate.move_to(2 * 10**9)
     check_result(simclock, run)
-    assert run.summary["recoveries"] == [] and not run.warnings
-    assert [(host["state"], host["rack"]) for host in run.hosts][1:3] == [("drained", ""), ("member", "r2")]
+    assert run.summary["recoveries"] == []
+    assert all("no majority without the hosts of rack a" in warning for warning in run.warnings)
+    assert [(host["state"], host["rack"]) for host in run.hosts][1:3] == [("drained", "b"), ("member", "r2")]
 
 
 @pytest.mark.parametrize("has_folder", [True, False])
@@ -83,6 +85,7 @@ def test_a_mistake_leaves_nothing_behind(simclock, make_rig):
         assert "Connection refused" in change(rig, run, "add", 2, status=2)
         assert "is not an address" in change(rig, run, "add", "host2", status=2)
         assert "no host named 'host2'" in change(rig, run, "drain", "host2", status=2)
+        change(rig, run, "add", 1, rack="a")
         assert "not in that rack" in change(rig, run, "add", 1, status=2, rack="b")
     check_result(simclock, run)
     assert states(run) == ["member"] * 2

@@ -8,7 +8,7 @@ import signal
 
 import pytest
 
-from support.harness import live_glob
+from support.harness import live_glob, wait_for
 from support.recovering import run_to
 from support.tickers import TICKERS, check_result
 
@@ -58,6 +58,46 @@ def test_copies_lie_in_two_racks_wherever_those_are_in_the_list(simclock, make_r
         rig.kill_agent(3)
     check_result(simclock, run)
     assert run.summary["recoveries"][-1]["resumed_from_ns"] == 2e9
+
+
+def start_anew(rig, host, rack, wipes=False):
+    rig.kill_agent(host)
+    if wipes:
+        shutil.rmtree(rig.data(host))
+    rig.start_agent(host, rack=rack)
+
+
+def test_agents_state_their_racks_and_a_replacement_inherits_none(simclock, make_rig):
+    rig = make_rig(4)
+    for host, rack in enumerate("abcc"):
+        start_anew(rig, host, rack)
+
+    def await_racks(*racks):
+        wanted = [(rack, "member") for rack in racks]
+        wait_for(lambda: [(host["rack"], host["state"]) for host in run.hosts] == wanted, f"the racks {racks}")
+
+    with simclock.held_at(1) as gate:
+        run = run_to(rig.start(TICKERS, checkpoint_every="100ms"), gate, 1)
+        await_racks(*"abcc")
+        start_anew(rig, 1, "", wipes=True)
+        await_racks("a", "", "c", "c")
+        run_to(run, gate, 2)
+        assert all(0 in hosts and hosts & {2, 3} for hosts in holders(map(rig.data, rig.hosts)))
+        start_anew(rig, 1, "d")
+        await_racks(*"adcc")
+    check_result(simclock, run)
+    assert sum("host1 (10.7.1.2:7400) has no sure rack" in warning for warning in run.warnings) == 1
+
+
+@pytest.mark.parametrize("command", ["check", "run"])
+def test_a_file_that_disagrees_with_an_agent_is_refused(simclock, make_rig, command):
+    rig = make_rig(2)
+    start_anew(rig, 1, "c")
+    scenario, cluster = simclock.scenario_file(TICKERS), rig.cluster_file(rig.hosts, racks="ab")
+    folder = simclock.fresh_path("results")
+    out = dict(out=folder) if command == "run" else {}
+    refused = rig.command(command, scenario, folder, cluster=cluster, **out).wait(status=2)
+    assert "it is not in that rack, b: its agent states rack c" in refused.said
 
 
 @pytest.mark.parametrize("pair", [pair for pair in itertools.combinations(range(5), 2) if pair[0] == 0], ids=str)

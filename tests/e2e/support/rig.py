@@ -85,8 +85,10 @@ class Rig:
     def data(self, host):
         return Path(f"/proc/{self._hub.pid}/root/run/disk{host}/data")
 
-    def start_agent(self, host, wrapper=(), **keywords):
-        options = dict(listen=f"{self.address(host)}:{PORT}", data=f"/run/disk{host}/data", key_file=self.key)
+    def start_agent(self, host, wrapper=(), rack=None, **keywords):
+        options = dict(
+            rack=rack, listen=f"{self.address(host)}:{PORT}", data=f"/run/disk{host}/data", key_file=self.key
+        )
         wrapper = [*self._inside(host), *wrapper]
         agent = self.tool.spawn(["agent", *flags(options)], wrapper, stdout=subprocess.PIPE, **keywords)
         assert agent.stdout.readline().startswith(b"Listening on")

@@ -1,5 +1,6 @@
 #include "schedules/storm/chronicle.h"
 
+#include "cluster/protocol/host_table.h"
 #include "cluster/protocol/lineage.h"
 
 namespace simclock::schedules {
@@ -132,6 +133,30 @@ void Chronicle::check_settings(const Ledger& ledger) {
   copies_by_epoch_[ledger.version.epoch] = ledger.wanted_copies;
 }
 
+Hosts Chronicle::check_racks(const Ledger& ledger) {
+  Hosts sure = members();
+  const bool is_first = first_disks_.empty();
+  for (const auto& [number, disk] : racks.empty() ? Electorate{} : ledger.electorates.back()) {
+    if (is_first && ledger.version.epoch.number == 1) {
+      first_disks_.insert(disk);
+    }
+    const std::optional<HostId> listed = host_with_disk(ledger.charter.hosts, disk);
+    if (!listed || !hosts_by_disk_.contains(disk)) {
+      continue;  // Another disk has its address, and it is about to be voted out.
+    }
+    const HostId host = hosts_by_disk_.at(disk);
+    if (const std::string& rack = ledger.charter.hosts[*listed].rack(); !rack.empty()) {
+      EXPECT_EQ(rack, racks.at(host)) << host_name(host) << " is taken for a host of another rack";
+    } else {
+      EXPECT_EQ(schedule_.stated_racks[host], "") << host_name(host) << " is not heard";
+      EXPECT_TRUE(!first_disks_.contains(disk) || may_displace_hosts) << host_name(host) << " has lost its rack";
+      with_unsure_host_.insert(&world().scheduler.process());
+      sure.erase(host);
+    }
+  }
+  return sure;
+}
+
 void Chronicle::on_proposed(const Ledger& ledger) {
   const Ledger before = std::exchange(last_, ledger);
   has_shown_unsaved |= members().size() < 2;
@@ -139,7 +164,8 @@ void Chronicle::on_proposed(const Ledger& ledger) {
   members_since_asked.merge(members());
   unreleased_ = common(unreleased_, voters());
   const size_t copies = std::min<size_t>(voters().size(), ledger.wanted_copies);
-  const size_t racks_at_hand = may_lack_room ? 1 : std::min(copies, count_racks(members()));
+  const size_t sure_racks = std::max<size_t>(count_racks(check_racks(ledger)), 1);
+  const size_t racks_at_hand = may_lack_room ? 1 : std::min(copies, sure_racks);
   copies_promised = std::min(copies_promised, copies);
   racks_promised = std::min(racks_promised, racks_at_hand);
   fewest_copies = std::min(fewest_copies, copies);

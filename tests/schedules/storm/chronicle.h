@@ -18,6 +18,9 @@ class Chronicle {
   [[nodiscard]] bool has_end() const { return schedule_.ledger().outcome.has_value(); }
   [[nodiscard]] bool has_proposed(const Process& process) const { return proposers_.contains(&process); }
   [[nodiscard]] bool has_saved_in_one_rack(const Process& process) const { return in_one_rack_.contains(&process); }
+  [[nodiscard]] bool has_seated_unsure_host(const Process& process) const {
+    return with_unsure_host_.contains(&process);
+  }
   // Of the newest proposal.
   [[nodiscard]] Hosts members() const;
   [[nodiscard]] Hosts voters() const;
@@ -39,8 +42,9 @@ class Chronicle {
   void note_leaving(HostId host);
   void allow_back(HostId host);
 
-  std::map<HostId, std::string> racks;              // A host without one is alone in its own.
+  std::map<HostId, std::string> racks;              // Where each machine truly stands. Empty in a run without racks.
   std::map<const Process*, uint32_t> copies_asked;  // By each command that may coordinate.
+  bool may_displace_hosts = false;  // An empty disk at a silent host's address retires it, with its rack.
   bool may_lack_room = false;
   bool has_shown_unsaved = false;  // As a lone host does.
   Machine* coordinator = nullptr;  // Of the newest proposal.
@@ -56,6 +60,8 @@ class Chronicle {
  private:
   void on_proposed(const Ledger& ledger);
   void check_settings(const Ledger& ledger);
+  // Returns the members whose racks the run is sure of.
+  Hosts check_racks(const Ledger& ledger);
   void check_copies(const Ledger& ledger) const;
 
   Schedule& schedule_;
@@ -64,7 +70,9 @@ class Chronicle {
   std::map<Epoch, uint32_t> copies_by_epoch_;
   std::set<const Process*> proposers_;
   std::set<const Process*> in_one_rack_;
-  Hosts unreleased_;  // They have voted without a break since they were asked to leave.
+  std::set<const Process*> with_unsure_host_;
+  std::set<uint64_t> first_disks_;  // The user has named the rack of each.
+  Hosts unreleased_;                // They have voted without a break since they were asked to leave.
   Ledger last_;
   Ledger stopped_;
   Instant saved_until_;

@@ -24,6 +24,12 @@ Storm::Climate Storm::draw_climate() {
        .least_bouts = 2,
        .racks = 1,
        .one_guest = 0.8},
+      {.deeds = {&Storm::carry_to_other_rack, &Storm::replace_in_other_rack, &Storm::clone_host, &Storm::strike_rack,
+                 &Storm::change_addresses, &Storm::resume},
+       .host_counts = {3, 4, 5, 5},
+       .least_bouts = 2,
+       .racks = 1,
+       .one_guest = 0.6},
       {.deeds = {&Storm::drain, &Storm::terminate, &Storm::hang_host, &Storm::slow_disk}, .host_counts = {3, 4, 4, 5}},
       {.deeds = {&Storm::strike_results_disk, &Storm::crash_host},
        .host_counts = {3},
@@ -73,13 +79,18 @@ void Storm::draw_cluster() {
   copies_ = hosts_.size() > 2 && random_.chance(0.25) ? 3 : 2;
   schedule_.settings.copies = copies_;
   const uint64_t racks = random_.chance(climate_.racks) ? any_of(std::array{2, 2, 3}) : 0;
+  chance_of_a_stated_rack_ = any_of(std::array{0.0, 0.5, 1.0});
+  names_racks_ = chance_of_a_stated_rack_ < 1 || random_.chance(0.5);
   for (HostId host = 0; host < hosts_.size(); ++host) {
     roles_[host] = Role::kMember;
     whole_.insert(host);
     if (racks > 0) {
-      chronicle_.racks[host] = fmt::format("r{}", random_.below(racks));
+      put_in_rack(host, fmt::format("r{}", random_.below(racks)));
+      schedule_.kill_agent(host);
+      schedule_.start_agent(host);
     }
   }
+  schedule_.run_for(racks > 0 ? 1s : 0s);
   has_a_spare_ = random_.chance(0.15);
   schedule_.settings.spares.assign(has_a_spare_ ? 1 : 0, hosts_.size() - 1);
   home_ = &world_.add_machine("home");
@@ -111,6 +122,8 @@ void Storm::draw_deeds() {
                             &Storm::strike_results_disk,
                             &Storm::change_addresses,
                             &Storm::move_host,
+                            &Storm::carry_to_other_rack,
+                            &Storm::replace_in_other_rack,
                             &Storm::resume,
                             &Storm::resume_in_vain,
                             &Storm::interrupt,

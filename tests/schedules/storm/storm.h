@@ -33,6 +33,7 @@ class Storm {
     Disk::File files;
     Duration taken_at;
   };
+  static constexpr size_t kMostHosts = 10;
   using Deed = void (Storm::*)();
   // What a seed dwells on.
   struct Climate {
@@ -94,6 +95,14 @@ class Storm {
   [[nodiscard]] bool is_bearable() const;
   void perhaps_try_collecting(double chance);
 
+  // storm_racks.cpp
+  void put_in_rack(HostId host, const std::string& rack);
+  [[nodiscard]] bool may_change_racks(HostId host) const;
+  bool switch_off_until_left_out(HostId host);
+  void carry_to_other_rack();
+  void replace_in_other_rack();
+  void clone_host();
+
   // storm_commands.cpp
   void write_cluster_file();
   [[nodiscard]] std::string cluster_file_for(const Hosts& hosts) const;
@@ -151,6 +160,8 @@ class Storm {
   Hosts listed_;              // In its cluster file.
   bool has_a_spare_ = false;  // The last of those.
   uint32_t copies_ = 2;
+  double chance_of_a_stated_rack_ = 0;
+  bool names_racks_ = true;     // Else it leaves that to the agents.
   Machine* home_ = nullptr;     // Has the first results folder.
   bool stays_at_home_ = false;  // It then never edits its cluster file's hosts, and relies on that folder.
   std::list<Errand> errands_;

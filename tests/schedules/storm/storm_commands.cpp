@@ -8,11 +8,6 @@
 #include "schedules/storm/storm.h"
 
 namespace simclock::schedules {
-namespace {
-
-constexpr size_t kMostHosts = 10;
-
-}  // namespace
 
 Hosts Storm::hosts_that_are(Role role) const {
   Hosts hosts;
@@ -62,7 +57,7 @@ std::string Storm::cluster_file_for(const Hosts& hosts) const {
     const auto rack = chronicle_.racks.find(host);
     file += has_a_spare_ && host == *hosts.rbegin() && hosts.size() > 1 ? "spares:\n" : "";
     file += fmt::format("  - {{address: '{}:7400'{}}}\n", hosts_[host]->name,
-                        rack == chronicle_.racks.end() ? "" : ", rack: " + rack->second);
+                        rack == chronicle_.racks.end() || !names_racks_ ? "" : ", rack: " + rack->second);
   }
   return file;
 }
@@ -121,6 +116,9 @@ Command& Storm::coordinate(bool detaches, Machine* desk, const Schedule::Body& b
   const auto judge = [this, term = chronicle_.ledger_on_disks().custody.term](const Summary& summary) {
     if (summary.ended && chronicle_.has_saved_in_one_rack(world_.scheduler.process())) {
       EXPECT_THAT(summary.warnings, testing::Contains(testing::HasSubstr("all copies may be lost together")));
+    }
+    if (summary.ended && chronicle_.has_seated_unsure_host(world_.scheduler.process())) {
+      EXPECT_THAT(summary.warnings, testing::Contains(testing::HasSubstr("has no sure rack")));
     }
     if (summary.detached && !audit_.may_fork && !harmed_) {
       EXPECT_TRUE(chronicle_.has_proposed(world_.scheduler.process())) << "`--detach` has reached no host";
@@ -271,7 +269,7 @@ HostId Storm::buy_host(HostId like) {
   const HostId host = schedule_.add_host();
   roles_[host] = Role::kInDoubt;
   if (chronicle_.racks.contains(like)) {
-    chronicle_.racks[host] = chronicle_.racks[like];
+    put_in_rack(host, chronicle_.racks[like]);
   }
   return host;
 }
@@ -333,7 +331,7 @@ void Storm::add_host(HostId host) {
   }
   const auto rack = chronicle_.racks.find(host);
   const HostRequest request{HostRequest::Kind::kAdd, hosts_[host]->name + ":7400",
-                            rack == chronicle_.racks.end() ? "" : rack->second};
+                            rack == chronicle_.racks.end() || !names_racks_ ? "" : rack->second};
   ask(request, host, [this, host](const Summary& summary) {
     if (summary.status == "done") {
       // A `resume` whose cluster file is older leaves it out again.

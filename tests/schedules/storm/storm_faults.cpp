@@ -256,6 +256,7 @@ void Storm::change_addresses() {
     world_.cut_power(*hosts_[host]);
   }
   narrate([&] { return fmt::format("{} and {} change addresses", hosts_[one]->name, hosts_[other]->name); });
+  chronicle_.may_displace_hosts = true;
   std::swap(hosts_[one]->name, hosts_[other]->name);
   for (const double chance = one == other ? 0.7 : 0; Machine * host : hosts_) {
     host->name = random_.chance(chance) ? new_address_for(*host) : host->name;

@@ -81,8 +81,7 @@ class Place {
     if (const OpenFile* folder = path_.starts_with('/') ? nullptr : world().find<OpenFile>(from)) {
       disk = &folder->disk;
       start_ = folder->inode;
-    } else if (path.starts_with("/proc/") || path.starts_with("/sys/") || path.starts_with("/dev/") ||
-               path == "/etc/machine-id") {
+    } else if (path.starts_with("/proc/") || path.starts_with("/sys/") || path.starts_with("/dev/")) {
       disk = &world().machine().memory;
     }
     while (path_.size() > 1 && path_.ends_with('/')) {

@@ -19,7 +19,6 @@ Machine& World::add_machine(const std::string& name) {
   Machine& machine = machines.emplace_back(
       Machine{name, static_cast<uint32_t>(machines.size()), {scheduler, random}, {scheduler, random}});
   machine.memory.put("/proc/sys/kernel/random/boot_id", name);
-  machine.memory.put("/etc/machine-id", name);
   machine.memory.put("/proc/meminfo", "MemAvailable: 16000000 kB\n");
   for (const char* file : {"/proc/sys/kernel/hostname", "/proc/self/cgroup", "/proc/stat", "/dev/shm/empty"}) {
     machine.memory.put(file, "");

@@ -16,7 +16,7 @@ Answers answered_by(const Hosts& hosts) {
                 .shown_until = kStart + 1s,
                 .custody = {.holder = Custody::Holder::kHosts, .term = 1, .since = 1}};
   for (const auto& [host, disk] : ledger.electorates.back()) {
-    ledger.charter.hosts.push_back({.disk = disk});
+    ledger.charter.hosts.push_back({.state = HostState::kMember, .disk = disk});
   }
   Answers answers;
   for (const HostId host : hosts) {
@@ -47,7 +47,7 @@ TEST(Canvass, NeedsAMajorityOfTheUndrainedHostsThoughTheVotersHaveDwindled) {
   ledger.electorates = {{{0, 1}, {1, 2}}};
   for (const HostId host : {2, 3, 4}) {
     EXPECT_EQ(Canvass(answers).successor(), std::nullopt);
-    ledger.charter.hosts[host].is_drained = true;
+    ledger.charter.hosts[host].state = HostState::kDrained;
   }
   EXPECT_EQ(Canvass(answers).successor(), 0);
 }

@@ -1,0 +1,45 @@
+#pragma once
+
+// The one rule for who a host is, and which rack it is in.
+//
+// A host is its disk. An address is only where to call, and a number only a name. So a disk that the table does not
+// know is a new host, and gets nothing from the host that had its address. A rack comes from the agent's `--rack`, or
+// from what a user has said of that very disk. If the two differ, the host is refused.
+
+#include <optional>
+#include <string>
+
+#include "cluster/protocol/host_list.h"
+
+namespace simclock::cluster {
+
+// What a user says of the agent that answers at an address now.
+struct NamedRack {
+  std::string name;  // Empty if the user says nothing.
+  // The host is known to have moved, so this replaces what the user has said before.
+  bool is_after_move = false;
+
+  bool operator==(const NamedRack&) const = default;
+};
+
+// An agent's answer to a call.
+struct Hello {
+  HostId called_as = 0;
+  uint64_t disk = kAnyDisk;
+  std::string stated_rack;  // By its `--rack`.
+  NamedRack named_rack;
+};
+
+struct Greeted {
+  HostList table;                      // As it was, if the agent is refused.
+  std::optional<std::string> refusal;  // For the user.
+  std::optional<HostId> traded_with;   // The disk had this number, which now goes to the host that was called.
+};
+
+// Puts the disk into the table under the number that was called. `present` are the hosts that are connected.
+Greeted greet(HostList table, const Hello& hello, const Hosts& present);
+
+// The number under which the table has that disk.
+std::optional<HostId> host_with_disk(const std::vector<ListedHost>& hosts, uint64_t disk);
+
+}  // namespace simclock::cluster
