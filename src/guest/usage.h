@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
@@ -46,6 +47,20 @@ struct Usage {
       span[figure] -= is_level(figure) ? 0 : earlier[figure];
     }
     return span;
+  }
+
+  // With a `sign` of -1 it subtracts. The levels stay as they are.
+  void add(const Usage& other, int64_t sign) {
+    const auto add_figures = [sign](Figures& sum, const Figures& more) {
+      for (size_t figure = 0; figure < kFigureCount; ++figure) {
+        sum[figure] += is_level(figure) ? 0 : sign * more[figure];
+      }
+    };
+    add_figures(figures, other.figures);
+    disks.resize(std::max(disks.size(), other.disks.size()), Figures{});
+    for (size_t disk = 0; disk < other.disks.size(); ++disk) {
+      add_figures(disks[disk], other.disks[disk]);
+    }
   }
 
   // Those that tell of a disk.

@@ -51,6 +51,15 @@ inline std::string first_place_of(const Guest& guest, const std::string& path) {
   return path;
 }
 
+// The folder of one of the guest's `disks` that holds the path. Null if it is on the guest's own disk, or in memory.
+inline const GuestMount* disk_mounted_over(const Guest& guest, const std::filesystem::path& path) {
+  const GuestMount* innermost = nullptr;
+  for (const GuestMount& mount : guest.mounts) {
+    innermost = mount.kind != GuestMount::Kind::kWhatIsThere && is_within(path, mount.path) ? &mount : innermost;
+  }
+  return innermost != nullptr && innermost->disk != 0 ? innermost : nullptr;
+}
+
 // Where in the bundle a guest's absolute path leads, if it lies among what the guest is given. It may not exist.
 inline std::optional<std::filesystem::path> bundled_at(const Guest& guest, const std::filesystem::path& path) {
   std::optional<std::filesystem::path> found;

@@ -20,27 +20,25 @@ Instant from_uptime(uint64_t uptime) {
   return std::min(at_ns(static_cast<int64_t>(uptime)) - guest::kUptimeAtStart, kNever);
 }
 
+simclock_sectors sectors_in(ByteView payload) { return load<simclock_sectors>(payload.data()); }
+
 }  // namespace
 
 Instant Board::now() const { return from_uptime(latest_.now); }
 // An idle kernel might not ask for hours, so it is woken to hear of a new setting.
 Instant Board::wanted() const {
-  const bool has_news = writeback_ != told_writeback_ || has_room_moved_ || !untold_retimings_.empty();
+  const bool has_news = writeback_ != told_writeback_ || has_room_moved_ || disks_.has_untold_changes();
   return has_news ? now() : from_uptime(latest_.time);
 }
 
-void Board::give_disk(const scenario::Disk& settings) {
-  disk_queue_.begin_with(now(), settings);
-  writeback_ = settings.writeback;
+void Board::give_disks(const scenario::GuestSettings& settings, devices::DiskFaultWatch& watch) {
+  disks_.begin_with(now(), &settings, &watch);
+  writeback_ = settings.disk.writeback;
 }
 
-void Board::change_disk(Instant at, const scenario::Disk& settings) {
-  if (devices::Retiming retiming = disk_queue_.change(at, settings); retiming.moves_any()) {
-    disk_statistics_.follow(at, retiming);
-    disk_faults_.follow(retiming);
-    untold_retimings_.push_back(std::move(retiming));
-  }
-  writeback_ = settings.writeback;
+void Board::change_disks(Instant at, const scenario::GuestSettings* settings) {
+  disks_.change(at, settings);
+  writeback_ = settings != nullptr ? settings->disk.writeback : kForever;
 }
 
 void Board::note_uplink_change(Instant at) {
@@ -82,7 +80,7 @@ guest::Usage Board::usage(Instant at) const {
     usage.figures[figure] = static_cast<int64_t>(value);
   }
   usage.goes_on = until < latest_.time && (used.busy_for > until - latest_.now || used.queued + used.disk_waiters > 0);
-  disk_statistics_.add_to(usage, at);
+  disks_.add_to(usage, at);
   return usage;
 }
 
@@ -94,7 +92,8 @@ void Board::boot_until(Instant instant) {
 }
 
 std::string Board::tear_writes(Instant at, const guest::Tear& tear) {
-  torn_files_.emplace(disk_, tear, disk_faults_.tear(tear, at));
+  torn_files_.emplace(guest::world().scenario().guests[id_], disks_.store().file(), tear,
+                      disks_.store().lose_power(tear, at));
   kernel_->reply({.kind = SIMCLOCK_POWER_LOST});
   serve();
   return torn_files_->take_kept_sectors();
@@ -104,7 +103,8 @@ void Board::order_unseen(Instant at, int64_t order, const std::function<bool()>&
   constexpr Duration kPatience = 3h;
   is_unseen_ = holds_programs_ = true;
   at = std::max(at, now());
-  give_disk({});
+  disks_.begin_with(now(), nullptr, nullptr);
+  writeback_ = kForever;
   this->order(at, at, order);
   while (!is_done() && wanted() < at + kPatience) {
     advance(wanted(), kNever);
@@ -121,14 +121,14 @@ void Board::resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView
                   .counts_programs = prices_ ? 1U : 0U,
                   .writeback = writeback_ == kForever ? 0 : static_cast<uint64_t>(writeback_.count()),
                   .room_at = std::exchange(has_room_moved_, false) ? to_uptime(std::max(room_at_, at)) : 0,
-                  .has_disk_changed = untold_retimings_.empty() ? 0U : 1U,
+                  .has_disk_changed = disks_.has_untold_changes() ? 1U : 0U,
                   .price = kind == SIMCLOCK_PACKET ? price_of(&scenario::Profile::packet_received, payload) : 0,
                   .acts_at = to_uptime(last_packet_due_ + guest::world().scenario().network.receive_delay),
                   .is_in_train = is_in_train ? 1U : 0U,
                   .prices = kernel_prices_ ? kernel_prices_->fixed() : simclock_prices{}},
                  payload);
   serve();
-  untold_retimings_.clear();
+  disks_.forget_changes();
 }
 
 void Board::serve() {
@@ -178,28 +178,34 @@ void Board::serve() {
         break;
       }
       case SIMCLOCK_DISK_TRANSFER:
-        transfer(request.time, payload);
+        answer(disks_.transfer(now(), sectors_in(payload)));
         break;
       case SIMCLOCK_DISK_FLUSH:
-        flush();
+        answer(disks_.flush(now(), sectors_in(payload).disk));
         break;
       case SIMCLOCK_DISK_RETIME:
-        retime(from_uptime(request.time));
+        kernel_->reply({.time = to_uptime(disks_.retime(sectors_in(payload).disk, from_uptime(request.time)))});
         break;
       case SIMCLOCK_DISK_FLIP:
-        disk_faults_.flip(request.time);
+        disks_.store().flip(request.time);
         kernel_->reply({});
         break;
       case SIMCLOCK_DISK_ALLOCATED:
-        disk_faults_.note_allocation(load<simclock_sectors>(payload.data()));
+        disks_.store().faults(sectors_in(payload).disk).note_allocation(sectors_in(payload));
         break;
+      case SIMCLOCK_DISK_FIND_DATA: {
+        const simclock_sectors among = sectors_in(payload);
+        const auto [first, end] = disks_.store().file().first_data(among.first, among.first + among.count);
+        kernel_->reply({.time = first, .free_until = end});
+        break;
+      }
       case SIMCLOCK_NEXT_CORRUPTION:
         kernel_->reply({}, as_view(encode(listener_.next_corruption())));
         break;
       case SIMCLOCK_DISK_WROTE:
       case SIMCLOCK_DISK_READ:
       case SIMCLOCK_DISK_FAILED:
-        disk_.on_report(request, payload);
+        disks_.store().file().on_report(request, payload);
         break;
       case SIMCLOCK_LAST_FILE:
       case SIMCLOCK_LAST_EXTENT:
@@ -234,32 +240,11 @@ void Board::serve() {
   }
 }
 
-void Board::transfer(uint64_t bytes, ByteView written) {
-  const Instant answered = disk_queue_.transfer(now(), bytes);
-  using Statistics = devices::DiskStatistics;
-  disk_statistics_.add(written.empty() ? Statistics::kRead : Statistics::kWrite, now(), answered, bytes);
-  const simclock_reply_kind outcome = disk_outcome();
-  if (!written.empty() && outcome == SIMCLOCK_GO) {
-    disk_faults_.note_write(load<simclock_sectors>(written.data()), now(), answered);
-  }
-  kernel_->reply({.kind = outcome, .time = to_uptime(answered), .free_until = to_uptime(disk_queue_.drained_at())});
-}
-
-void Board::flush() {
-  const simclock_reply_kind outcome = disk_outcome();
-  const Instant answered = disk_queue_.flush(now());
-  disk_statistics_.add(devices::DiskStatistics::kFlush, now(), answered, 0);
-  if (outcome == SIMCLOCK_GO) {
-    disk_faults_.note_flush(now(), answered);
-  }
-  kernel_->reply({.kind = outcome, .time = to_uptime(answered)});
-}
-
-void Board::retime(Instant given) {
-  for (const devices::Retiming& retiming : untold_retimings_) {
-    retiming.apply_to(given);
-  }
-  kernel_->reply({.time = to_uptime(given)});
+void Board::answer(const BoardDisks::Answer& of_disk) {
+  kernel_->reply({.kind = of_disk.outcome,
+                  .time = to_uptime(of_disk.at),
+                  .free_until = to_uptime(of_disk.drained_at),
+                  .has_seeks = of_disk.has_seeks ? 1U : 0U});
 }
 
 void Board::send(ByteView packet) {

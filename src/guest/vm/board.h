@@ -5,10 +5,9 @@
 #include <optional>
 
 #include "base/packet.h"
-#include "guest/devices/disk_queue.h"
-#include "guest/devices/disk_statistics.h"
 #include "guest/devices/uplink.h"
 #include "guest/guest.h"
+#include "guest/vm/board_disks.h"
 #include "guest/vm/init/protocol.h"
 #include "guest/vm/kernel_prices.h"
 #include "guest/vm/thread_prices.h"
@@ -40,9 +39,7 @@ class Board {
       : kernel_(std::move(boot.kernel)),
         translator_(std::move(boot.translator)),
         files_(std::move(boot.files)),
-        disk_(boot.disk),
-        disk_faults_(boot.disk_faults),
-        disk_queue_(boot.disk_queue),
+        disks_(std::move(boot.disks)),
         id_(id),
         uplink_(uplink),
         listener_(listener) {}
@@ -59,8 +56,9 @@ class Board {
   // An order for init: see init/protocol.h.
   void order(Instant at, Instant limit, int64_t order) { resume(SIMCLOCK_ORDER, at, limit, bytes_of(order)); }
   // At the end of its boot.
-  void give_disk(const scenario::Disk& settings);
-  void change_disk(Instant at, const scenario::Disk& settings);
+  void give_disks(const scenario::GuestSettings& settings, devices::DiskFaultWatch& watch);
+  // With no settings, they become sound and quick.
+  void change_disks(Instant at, const scenario::GuestSettings* settings);
   void note_uplink_change(Instant at);
   // Until this is called, programs run in place, where the host's CPU answers them.
   void count_programs(const scenario::Profile& profile, bool is_charged) {
@@ -102,10 +100,7 @@ class Board {
  private:
   void resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView payload = {});
   void serve();
-  simclock_reply_kind disk_outcome() { return disk_queue_.fails() ? SIMCLOCK_IO_ERROR : SIMCLOCK_GO; }
-  void transfer(uint64_t bytes, ByteView written);
-  void flush();
-  void retime(Instant given);
+  void answer(const BoardDisks::Answer& of_disk);
   void send(ByteView packet);
   simclock_reply_kind outcome_for_nobody(Ipv4Address source, Ipv4Address destination);
   uint64_t price_of(scenario::Price price, ByteView packet) {
@@ -116,11 +111,7 @@ class Board {
   std::unique_ptr<KernelProcess> kernel_;
   std::unique_ptr<Translator> translator_;
   FileServer files_;
-  DiskFile& disk_;
-  DiskFaults& disk_faults_;
-  devices::DiskQueue disk_queue_;
-  devices::DiskStatistics disk_statistics_;
-  std::vector<devices::Retiming> untold_retimings_;
+  BoardDisks disks_;
   GuestId id_;
   devices::Uplink& uplink_;
   Listener& listener_;

@@ -57,7 +57,7 @@ void DiskFaults::follow(const devices::Retiming& retiming) {
   }
 }
 
-kernel::FileRanges DiskFaults::tear(const guest::Tear& tear, Instant at) {
+kernel::FileRanges DiskFaults::tear(const std::optional<guest::Tear>& tear, Instant at) {
   static constexpr std::array<uint8_t, kSector> kBlank{};
   kernel::FileRanges saved, kept;
   for (const Write& write : boost::adaptors::reverse(writes_)) {
@@ -72,7 +72,7 @@ kernel::FileRanges DiskFaults::tear(const guest::Tear& tear, Instant at) {
         const ByteView before =
             write.before.empty() ? ByteView(kBlank)
                                  : ByteView(write.before).subspan((sector - write.sectors.lower()) * kSector, kSector);
-        if (!tear.keeps(sector)) {
+        if (!tear || !tear->keeps(sector)) {
           std::ranges::copy(before, now.begin());
         } else if (!std::ranges::equal(before, now)) {  // A request that is still queued has changed nothing yet.
           kept += FileRange(sector, sector + 1);

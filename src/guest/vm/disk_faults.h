@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "guest/devices/retiming.h"
 #include "guest/disk_faults.h"
@@ -9,12 +10,15 @@
 
 namespace simclock::vm {
 
-// Tears a VM's unsynced writes, and flips the bits of its disk. It tears only the contents of files: ext4 counts on the
-// disk's flushes for the rest, and has checksums for what is in its journal.
+// Tears the unsynced writes to one of a VM's disks, and flips its bits. Unless that is raw, it tears only the contents
+// of files: ext4 counts on the disk's flushes for the rest, and has checksums for what is in its journal.
 class DiskFaults {
  public:
   // It keeps nothing unless it `tears`.
   DiskFaults(DiskFile& disk, bool tears) : disk_(disk), tears_(tears) {}
+
+  // For a raw disk: any of them may be undone.
+  void watch_all(kernel::FileRange sectors) { of_files_ += sectors; }
 
   // ext4 has given these sectors to a file's contents, or to something of its own.
   void note_allocation(const simclock_sectors& sectors);
@@ -23,10 +27,11 @@ class DiskFaults {
   void note_flush(Instant now, Instant answered);
   void follow(const devices::Retiming& retiming);
 
-  // Undoes the unsaved sectors that a power loss does not keep, and returns those that it does.
-  kernel::FileRanges tear(const guest::Tear& tear, Instant at);
+  // Undoes the unsaved sectors that a power loss does not keep, and returns those that it does. With no tear it keeps
+  // none.
+  kernel::FileRanges tear(const std::optional<guest::Tear>& tear, Instant at);
 
-  // `bit` is counted from the start of the disk.
+  // `bit` is counted from the start of the host's file.
   void flip(uint64_t bit);
 
  private:

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/hash.h"
@@ -55,6 +56,19 @@ void DiskFile::check(uint64_t sector, uint64_t sum) const {
 
 bool DiskFile::is_blank(uint64_t first_sector, uint64_t end_sector) const {
   return sums_.next_used(first_sector).value_or(end_sector) >= end_sector;
+}
+
+std::pair<uint64_t, uint64_t> DiskFile::first_data(uint64_t first_sector, uint64_t end_sector) const {
+  constexpr uint64_t kInAPage = 8;
+  if (is_blank(first_sector, end_sector)) {
+    return {end_sector, end_sector};
+  }
+  const uint64_t first = *sums_.next_used(first_sector) / kInAPage * kInAPage;
+  uint64_t end = first + kInAPage;
+  while (end < end_sector && !is_blank(end, end + kInAPage)) {
+    end += kInAPage;
+  }
+  return {std::max(first, first_sector), std::min(end, end_sector)};
 }
 
 Bytes DiskFile::read(uint64_t first_sector, uint64_t end_sector) const {

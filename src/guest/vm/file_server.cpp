@@ -79,7 +79,7 @@ uint32_t marks_of_data(const BootPlan& plan) {
   if (plan.purpose != BootPurpose::kRun) {
     return 0;
   }
-  return plan.is_disk_blank ? SIMCLOCK_FILE_IS_ON_DISK : SIMCLOCK_FILE_IS_ON_DISK | SIMCLOCK_FILE_BEGINS_COLD;
+  return plan.is_disk_blank() ? SIMCLOCK_FILE_IS_ON_DISK : SIMCLOCK_FILE_IS_ON_DISK | SIMCLOCK_FILE_BEGINS_COLD;
 }
 
 }  // namespace

@@ -11,6 +11,8 @@ void TornFiles::on_report(const simclock_request& request, ByteView payload) {
   if (request.kind == SIMCLOCK_LAST_FILE) {
     file_ = load<simclock_last_file>(payload.data());
     extents_.clear();
+  } else if (guest_.disk_numbered(file_.disk).crash != scenario::Disk::Crash::kTorn) {
+    return;
   } else if (request.kind == SIMCLOCK_LAST_EXTENT) {
     add_extent(request.time, load<simclock_sectors>(payload.data()));
   } else {
@@ -42,13 +44,13 @@ bool TornFiles::keeps(uint64_t sector) const {
       return tear_.keeps(place.first + (sector - first));
     }
   }
-  return tear_.of(file_.inode).keeps(sector);
+  return tear_.of(file_.disk << 32 | file_.inode).keeps(sector);
 }
 
 void TornFiles::keep(uint64_t first_sector, ByteView bytes) {
   if (const uint64_t offset = first_sector * kTornSector; offset < file_.size) {
     bytes = bytes.first(std::min<uint64_t>(bytes.size(), file_.size - offset));
-    kept_ += as_text(bytes_of(KeptSectors{file_.inode, file_.generation, offset, bytes.size()}));
+    kept_ += as_text(bytes_of(KeptSectors{file_.inode, file_.generation, offset, bytes.size(), file_.disk}));
     kept_ += as_text(bytes);
   }
 }

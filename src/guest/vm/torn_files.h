@@ -15,9 +15,10 @@ namespace simclock::vm {
 // loss.
 class TornFiles {
  public:
-  // `kept_on_disk` is what DiskFaults::tear gave.
-  TornFiles(const DiskFile& disk, const guest::Tear& tear, kernel::FileRanges kept_on_disk)
-      : disk_(disk), tear_(tear), kept_on_disk_(std::move(kept_on_disk)) {}
+  // `kept_on_disk` is what DiskFaults::tear gave. Only the guest's disks with `crash: torn` keep anything.
+  TornFiles(const scenario::Guest& guest, const DiskFile& disk, const guest::Tear& tear,
+            kernel::FileRanges kept_on_disk)
+      : guest_(guest), disk_(disk), tear_(tear), kept_on_disk_(std::move(kept_on_disk)) {}
 
   // For the SIMCLOCK_LAST_ requests.
   void on_report(const simclock_request& request, ByteView payload);
@@ -30,6 +31,7 @@ class TornFiles {
   [[nodiscard]] bool keeps(uint64_t sector) const;
   void keep(uint64_t first_sector, ByteView bytes);
 
+  const scenario::Guest& guest_;
   const DiskFile& disk_;
   guest::Tear tear_;
   kernel::FileRanges kept_on_disk_;

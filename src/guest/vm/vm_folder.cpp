@@ -81,7 +81,7 @@ std::map<std::string, std::string> etc_files(GuestId id, const scenario::Guest& 
 }
 
 // Guests can read the command line, and its length moves their memory, so it names nothing of this host's.
-std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t seed) {
+std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t seed, const DiskStore& disks) {
   const Duration real_time_at_boot =
       std::chrono::seconds(guest::world().scenario().epoch_seconds) + guest.clock.offset - guest::kUptimeAtStart;
   return {"linux",
@@ -89,7 +89,7 @@ std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t see
           fmt::format("seed={}", seed),
           "time-travel=inf-cpu",
           fmt::format("time-travel-start={}", real_time_at_boot.count()),
-          fmt::format("disk_bytes={}", guest.disk.size),
+          "disks=" + disks.describe(),
           fmt::format("mtu={}", guest::world().scenario().network.mtu),
           "root=/dev/root",
           "rootfstype=hostfs",
@@ -125,7 +125,13 @@ scenario::Guest what_init_needs(const scenario::Guest& guest) {
           .sysctl = guest.sysctl,
           .readiness = guest.readiness,
           .hostname = guest.hostname,
-          .container = container};
+          .container = container,
+          .disks = guest.disks};
+}
+
+// A VM that goes on from a saved state is run again from its boot, so the events of this run are all that count.
+bool may_lose_power(const scenario::Guest& guest) {
+  return std::ranges::count(guest.events, scenario::GuestEvent::Kind::kKill, &scenario::GuestEvent::kind) > 0;
 }
 
 }  // namespace
@@ -144,8 +150,8 @@ bool has_name_server(const scenario::Guest& guest) {
 VmFolder::VmFolder(GuestId id)
     : id_(id),
       path_(empty_folder_for(id)),
-      disk_(path_ / "disk", guest::world().scenario().guests[id].disk.size),
-      disk_faults_(disk_, guest::world().scenario().guests[id].disk.crash == scenario::Disk::Crash::kTorn) {}
+      disks_(path_ / "disk", guest::world().scenario().guests[id],
+             may_lose_power(guest::world().scenario().guests[id])) {}
 
 VmFolder::~VmFolder() {
   std::error_code ignored;
@@ -158,18 +164,22 @@ VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, const kernel::NameSe
   const int kernel = (kernel::HostPath::bundle() / guest::kBundledVmKernel).descriptor_for_mapping();
   const std::string life = fmt::format("{} {}", guest.name, ++boots_);
   const uint64_t names_fault_seed = Random(guest::world().scenario().fault_seed, "dns " + life).next();
+  std::vector<devices::DiskQueue> queues;
+  for (size_t number = 0; number < guest.disk_count(); ++number) {
+    const std::string name = number == 0 ? "disk" : "disk " + guest.disks[number - 1].name;
+    queues.emplace_back(scenario::Disk{}, Random(seed, name), guest::FaultDice(fmt::format("{} {}", name, life)));
+  }
   auto translator = std::make_unique<Translator>();
-  return {std::make_unique<KernelProcess>(kernel::descriptor_cache::path_for_others(kernel), command_line(guest, seed),
-                                          path_, disk_.descriptor(), translator->file()),
+  return {std::make_unique<KernelProcess>(kernel::descriptor_cache::path_for_others(kernel),
+                                          command_line(guest, seed, disks_), path_, disks_.file().descriptor(),
+                                          translator->file()),
           std::move(translator),
-          FileServer({what_init_needs(guest), std::exchange(is_disk_blank_, false), purpose,
+          FileServer({what_init_needs(guest), disks_.take_which_are_blank(), purpose,
                       has_name_server(guest) ? std::optional(ServedNames{guest::world().names().entries(), names, seed,
                                                                          names_fault_seed, id_})
                                              : std::nullopt},
                      LowerTree(id_, etc_files(id_, guest)), std::move(kept_sectors)),
-          disk_,
-          disk_faults_,
-          devices::DiskQueue(scenario::Disk{}, Random(seed, "disk"), guest::FaultDice("disk " + life))};
+          BoardDisks(disks_, queues)};
 }
 
 }  // namespace simclock::vm

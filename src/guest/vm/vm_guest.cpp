@@ -81,11 +81,9 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   void read_usage(Instant at, guest::Usage& usage) override {
     if (usage_at_boot_) {
       usage = board_->usage(at);
-      usage.figures = usage.since(*usage_at_boot_);
+      usage.add(*usage_at_boot_, -1);
     }
-    for (size_t figure = 0; figure < guest::Usage::kFigureCount; ++figure) {
-      usage.figures[figure] += guest::Usage::is_level(figure) ? 0 : usage_of_earlier_boots_[figure];
-    }
+    usage.add(usage_of_earlier_boots_, 1);
   }
 
   void save(ByteSink& image) override {
@@ -146,7 +144,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     FileIntake& intake = intake_.emplace(files);
     if (board_) {
       attempt_export(intake, [&] {
-        board_->change_disk(now_, {});
+        board_->change_disks(now_, nullptr);
         board_->finish(now_);
       });
     }
@@ -273,7 +271,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
         return services_.set_paused(is_paused_);
       case EventKind::kSet:
       case EventKind::kUnset:
-        return follow_settings();
+        return follow_settings(event);
       case EventKind::kCorrupt:
         corruptions_.push_back(event.value);
         return board_ ? order(Order::Kind::kCorrupt) : corrupt_while_off();
@@ -287,7 +285,11 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
 
   // The kernel gets no further. Only ext4 can give blocks to the sectors that are kept, so another is booted for that.
   void tear_writes() {
-    if (!board_ || spec_.disk.crash != scenario::Disk::Crash::kTorn) {
+    const auto undoes_writes = [](const scenario::NamedDisk& disk) {
+      return disk.is_raw || disk.settings.crash == scenario::Disk::Crash::kTorn;
+    };
+    if (!board_ ||
+        (spec_.disk.crash != scenario::Disk::Crash::kTorn && std::ranges::none_of(spec_.disks, undoes_writes))) {
       return;
     }
     board_->add_counts_to(report_);
@@ -338,9 +340,10 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     corruptions_.pop_front();
   }
 
-  void follow_settings() {
+  void follow_settings(const scenario::GuestEvent& event) {
     const Duration offset_before = settings_.clock.offset;
     settings_ = timeline_.settings(guest::world().scenario(), id_);
+    disk_faults_.follow(event, settings_);
     uplink_.change(now_, settings_.uplink);
     names_.settings = settings_.dns;
     if (has_name_server(spec_)) {
@@ -349,7 +352,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
       order(Order::Kind::kNamesLoss, std::lround(settings_.dns.loss * Order::kCertain));
     }
     if (board_) {
-      board_->change_disk(now_, settings_.disk);
+      board_->change_disks(now_, &settings_);
       board_->note_uplink_change(now_);
     }
     if (board_ && settings_.clock.offset > offset_before) {
@@ -367,16 +370,16 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     if (!is_ready_) {
       throw VmFailure("it could not boot and copy its `files` in the time that it has before the run");
     }
-    board_->give_disk(settings_.disk);
+    board_->give_disks(settings_, disk_faults_);
     board_->count_programs(guest::world().scenario().profiles.at(spec_.cpu.profile), is_charged_for_computing());
     computed_ = board_->computed();
-    usage_at_boot_ = board_->usage(now_).figures;
+    usage_at_boot_ = board_->usage(now_);
   }
 
   void end_usage(Instant at) {
     guest::Usage usage;
     read_usage(at, usage);
-    usage_of_earlier_boots_ = usage.figures;
+    usage_of_earlier_boots_ = usage;
     usage_at_boot_.reset();
   }
 
@@ -557,9 +560,10 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   int unobeyed_ = 0;                  // Of the orders that the kernel has.
   std::deque<uint32_t> corruptions_;  // That are not over, by their places in the scenario.
   guest::CorruptionNotes corruption_notes_{[this](std::string_view text) { note(text); }};
+  devices::DiskFaultWatch disk_faults_{spec_, [this](std::string_view text) { note(text); }};
   guest::Report report_;  // Of earlier boots.
-  guest::Usage::Figures usage_of_earlier_boots_{};
-  std::optional<guest::Usage::Figures> usage_at_boot_;  // Which takes none of the run's time. Nothing unless it is up.
+  guest::Usage usage_of_earlier_boots_;
+  std::optional<guest::Usage> usage_at_boot_;  // Which takes none of the run's time. Nothing unless it is up.
   VmOutput output_;
   NoSink no_sink_;
   guest::Sink* sink_ = &no_sink_;

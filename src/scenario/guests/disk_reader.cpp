@@ -6,6 +6,7 @@
 #include <cctype>
 
 #include "scenario/document/budget.h"
+#include "scenario/guest_paths.h"
 #include "scenario/limits.h"
 #include "scenario/units.h"
 
@@ -172,7 +173,57 @@ std::string virtual_device_name(size_t number) {
   return "vd" + (number < kLetters ? "" : letter(number / kLetters - 1)) + letter(number % kLetters);
 }
 
+void fit_disk_to_vm(const std::optional<Field>& field, bool is_raw, Disk& disk) {
+  constexpr uint64_t kLeastOfVm = uint64_t{128} << 20;
+  constexpr uint64_t kUsualOfVm = uint64_t{16} << 30;
+  constexpr uint64_t kMostOfVm = uint64_t{1} << 40;
+  const auto find = [&](const char* key) { return field ? field->find(key) : std::nullopt; };
+  if (const auto size = find("size"); !size) {
+    disk.size = kUsualOfVm;
+  } else if (!is_raw && (disk.size < kLeastOfVm || disk.size > kMostOfVm)) {
+    size->fail("a virtual machine needs a disk of at least 128MiB and at most 1TiB");
+  }
+  if (const auto pages = find("failed_sync"); pages && disk.failed_sync != Disk::FailedSync::kClean) {
+    pages->fail("a virtual machine's Linux always leaves the pages of a failed sync clean");
+  }
+  if (const auto cache = find("cache")) {
+    cache->fail(
+        "Linux caches in all the memory that is free, so a guest of kind: vm cannot have a `cache`; give it less "
+        "`memory`");
+  }
+}
+
 }  // namespace
+
+void fit_disks_to_vm(const Field& field, Guest& guest) {
+  // The kernel's command line lists them, and they lie in one file of the host's.
+  constexpr size_t kMostDisksOfVm = 31;
+  constexpr uint64_t kMostBytesOfVm = uint64_t{15} << 40;
+  fit_disk_to_vm(field.find("disk"), false, guest.disk);
+  if (guest.disk.writeback < kWritebackOfVm) {
+    field.require("disk").require("writeback").fail(kWritebackOfVmIsFixed);
+  }
+  uint64_t bytes = guest.disk.size;
+  for (size_t index = 0; const Field& entry : field.given_entries_of("disks")) {
+    NamedDisk& disk = guest.disks[index++];
+    fit_disk_to_vm(entry, disk.is_raw, disk.settings);
+    if (const auto writeback = entry.find("writeback")) {
+      writeback->fail(kWritebackOfVmIsForAllDisks);
+    }
+    if (bytes += disk.settings.size; index > kMostDisksOfVm || bytes > kMostBytesOfVm) {
+      entry.fail(fmt::format("a guest of kind: vm may have at most {} `disks`, and 15TiB in all", kMostDisksOfVm));
+    }
+  }
+  for (const GuestFile& file : guest.files) {
+    const std::string path = first_place_of(guest, std::filesystem::path(guest.working_folder) / file.name);
+    if (!guest.image.empty() && disk_mounted_over(guest, path) != nullptr) {
+      field.require("files").fail(fmt::format(
+          "a guest of kind: vm with an `image` cannot have `files` on one of its `disks`, as {} would be; give that "
+          "file under `mounts`",
+          path));
+    }
+  }
+}
 
 void read_disk(const Field& field, Disk& disk) {
   field.allow_keys(std::span(kDiskKeys).subspan(kKeysOfPlace));

@@ -14,8 +14,6 @@ inline constexpr const char* kWritebackOfVmIsFixed =
     "the sysctls vm.dirty_expire_centisecs and vm.dirty_writeback_centisecs instead";
 inline constexpr const char* kWritebackOfVmIsForAllDisks =
     "a guest of kind: vm has one `writeback` for all its disks, under `disk`";
-inline constexpr const char* kCacheOfVmIsItsMemory =
-    "Linux caches in all the memory that is free, so a guest of kind: vm cannot have a `cache`; give it less `memory`";
 
 // The settings that `like` stands for.
 inline constexpr auto kKeysOfLike = std::to_array<const char*>({"fsync", "bandwidth", "latency", "iops", "seek"});
@@ -25,5 +23,8 @@ void read_disk(const Field& field, Disk& disk);
 
 // A guest's `disks`, all but where their folders are.
 std::vector<NamedDisk> read_named_disks(const Field& guest);
+
+// Gives its disks a VM's usual size, and refuses what a VM cannot have. All else of the guest has been read.
+void fit_disks_to_vm(const Field& field, Guest& guest);
 
 }  // namespace simclock::scenario

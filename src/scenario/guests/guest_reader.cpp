@@ -152,32 +152,12 @@ void check_clock_of_vm(const Field& field, int64_t epoch_seconds, const ClockErr
 
 void read_vm_settings(const Field& field, int64_t epoch_seconds, Guest& guest) {
   constexpr uint64_t kLeastMemory = uint64_t{64} << 20;
-  constexpr uint64_t kLeastDisk = uint64_t{128} << 20;
-  constexpr uint64_t kUsualDisk = uint64_t{16} << 30;
-  constexpr uint64_t kMostDisk = uint64_t{1} << 40;
   guest.memory_bytes = uint64_t{512} << 20;
   field.read("memory", guest.memory_bytes, parse_bytes);
   if (guest.memory_bytes < kLeastMemory) {
     field.require("memory").fail("a virtual machine needs at least 64MiB");
   }
-  if (const auto disk = field.find("disk"); !disk || !disk->find("size")) {
-    guest.disk.size = kUsualDisk;
-  } else if (guest.disk.size < kLeastDisk || guest.disk.size > kMostDisk) {
-    disk->require("size").fail("a virtual machine needs a disk of at least 128MiB and at most 1TiB");
-  }
-  if (const auto disk = field.find("disk");
-      disk && disk->find("failed_sync") && guest.disk.failed_sync != Disk::FailedSync::kClean) {
-    disk->require("failed_sync").fail("a virtual machine's Linux always leaves the pages of a failed sync clean");
-  }
-  if (const auto disks = field.find("disks")) {
-    disks->fail("a guest of kind: vm has only its one `disk`");
-  }
-  if (guest.disk.cache != 0) {
-    field.require("disk").require("cache").fail(kCacheOfVmIsItsMemory);
-  }
-  if (guest.disk.writeback < kWritebackOfVm) {
-    field.require("disk").require("writeback").fail(kWritebackOfVmIsFixed);
-  }
+  fit_disks_to_vm(field, guest);
   for (const Field& setting : field.given_entries_of("sysctl")) {
     if (setting.key().find('/') != std::string::npos || setting.key().find("..") != std::string::npos) {
       setting.fail("write a setting's name with single dots, such as net.ipv4.tcp_sack");

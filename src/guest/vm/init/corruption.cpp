@@ -47,6 +47,9 @@ class OwnFiles final : public guest::CorruptibleFiles {
 
   std::vector<Run> data_in(const std::string& path) override {
     std::error_code error;
+    if (fs::is_block_file(path, error)) {
+      return data_on_device(path);
+    }
     if (!fs::is_regular_file(path, error) || !is_on_disk(path)) {
       return {};
     }
@@ -55,6 +58,16 @@ class OwnFiles final : public guest::CorruptibleFiles {
     for (off_t start = 0, end = 0;
          (start = lseek(file.get(), end, SEEK_DATA)) >= 0 && (end = lseek(file.get(), start, SEEK_HOLE)) > start;) {
       runs.push_back({static_cast<uint64_t>(start), static_cast<uint64_t>(end - start)});
+    }
+    return runs;
+  }
+
+  static std::vector<Run> data_on_device(const std::string& path) {
+    std::vector<Run> runs;
+    const FileDescriptor device = try_to_open(path, O_RDONLY);
+    for (simclock_data data{static_cast<uint64_t>(device.get())};
+         ioctl(kControlDescriptor, SIMCLOCK_FIND_DATA, &data) == 0 && data.start < data.end;) {
+      runs.push_back({data.start, data.end - data.start});
     }
     return runs;
   }

@@ -1,9 +1,11 @@
 // Hands back a folder's files. It goes from folder to folder, since a guest chooses the length of their paths.
 #include <fcntl.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <deque>
 #include <filesystem>
 #include <map>
@@ -125,6 +127,13 @@ class TreeExport {
     }
   }
 
+  // The overlay lacks it. All that it holds counts as changed.
+  void add_disk(const std::string& source, const std::string& target) {
+    if (mount(source.c_str(), target.c_str(), nullptr, MS_BIND, nullptr) == 0) {
+      disks_.push_back(target);
+    }
+  }
+
   // With `only_changes`, the names come from the overlay's upper layer, which lacks a folder in which nothing has
   // changed.
   void add_working_folder(const std::string& root, const fs::path& path, bool only_changes) {
@@ -136,6 +145,13 @@ class TreeExport {
     }
     if (only_changes) {
       links_ = find_changed_links(root + path.string());
+    }
+    for (fs::path& disk : disks_) {
+      const fs::path top = (fs::path(root + path.string()) / "").parent_path();
+      disk = scenario::is_within(disk, top) ? disk.lexically_relative(top) : "";
+      for (fs::path way = disk; !way.empty(); way = way.parent_path()) {
+        links_[way.parent_path()].insert(way.filename());
+      }
     }
     check_call(fchdir(top_.get()), "enter the working folder");
     export_below(only_changes ? Level{changed_names(changes_, ""), 0, 0, true, static_cast<bool>(changes_)}
@@ -214,8 +230,9 @@ class TreeExport {
     } else {
       export_name(level.depth, name, status.st_mode);
       FileDescriptor changes = level.only_changes ? open_folder(changes_, name) : FileDescriptor();
-      const bool only_changes = level.only_changes && (changes ? !was_moved(changes) : errno == ENOENT);
+      const bool has_only_changes = level.only_changes && (changes ? !was_moved(changes) : errno == ENOENT);
       const fs::path path = level.path / name;
+      const bool only_changes = has_only_changes && std::ranges::count(disks_, path) == 0;
       Level below{only_changes ? changed_names(changes, path) : names_in(name),
                   level.depth + 1,
                   path_size + 1,
@@ -242,6 +259,7 @@ class TreeExport {
   FileDescriptor changes_;  // In the upper layer, the last level that has only changes.
   std::set<std::pair<dev_t, ino_t>> left_out_;
   NamesByFolder links_;
+  std::vector<fs::path> disks_;  // From the top, once that is known.
   std::deque<Level> levels_;
   std::deque<Moved> later_;
   size_t moved_ = 0;
@@ -256,12 +274,15 @@ void export_files(const FileDescriptor& staging, const scenario::Guest& guest) {
   TreeExport tree;
   for (const scenario::GuestMount& mount : guest.mounts) {
     if (!mount.volume.empty()) {
-      tree.add_volume(mount.volume, kTree + scenario::first_place_of(guest, mount.path));
+      tree.add_volume(mount.volume, staged_path_of(guest, mount.path));
+    }
+    if (mount.disk != 0 && has_image && mount.volume.empty()) {
+      tree.add_disk(staged_path_of(guest, mount.path), root + mount.path);
     }
     if (!mount.volume.empty() || mount.in_memory()) {
       tree.leave_out(root + mount.path);
     }
-    if (is_in_memory(guest.working_folder)) {
+    if (is_in_memory(guest.working_folder) || !mount.volume.empty() || mount.in_memory()) {
       tree.leave_out(kRoot + mount.path);
     }
   }
@@ -269,6 +290,8 @@ void export_files(const FileDescriptor& staging, const scenario::Guest& guest) {
   if (std::error_code missing; fs::is_directory(guest.working_folder, missing)) {
     const std::string path = scenario::first_place_of(guest, fs::canonical(guest.working_folder));
     if (is_in_memory(guest.working_folder)) {
+      tree.add_working_folder(kRoot, path, false);
+    } else if (scenario::disk_mounted_over(guest, path) != nullptr) {
       tree.add_working_folder(kRoot, path, false);
     } else if (fs::is_directory(root + path)) {
       tree.add_working_folder(root, path, has_image);

@@ -42,7 +42,37 @@ FileDescriptor enter_staging_folder() {
   return FileDescriptor::open(".", O_PATH);
 }
 
-void mount_disk() { mount_on("disk", "ext4", kDisk, "noinit_itable,no_prefetch_block_bitmaps"); }
+void mount_disk(const std::string& target = "disk", const std::string& device = kDisk) {
+  mount_on(target, "ext4", device.c_str(), "noinit_itable,no_prefetch_block_bitmaps");
+}
+
+std::string mount_of_disk(size_t number) { return fmt::format("disks/{}", number); }
+
+// The guest sees a folder of it, and so neither lost+found nor any way to unmount it.
+std::string top_of_disk(size_t number) { return mount_of_disk(number) + "/top"; }
+
+void set_up_further_disks(const BootPlan& plan) {
+  constexpr gid_t kDiskGroup = 6;
+  const scenario::Guest& guest = plan.guest;
+  for (size_t number = 1; number < guest.disk_count(); ++number) {
+    if (const std::string device = "/dev/" + guest.disks[number - 1].device; guest.disks[number - 1].is_raw) {
+      check_call(chown(device.c_str(), guest.user.uid, kDiskGroup), "chown " + device);
+      check_call(chmod(device.c_str(), 0660), "chmod " + device);
+    } else {
+      if (plan.is_disk_blank(number)) {
+        format_disk(device.c_str());
+      }
+      mount_disk(mount_of_disk(number), device);
+    }
+  }
+  for (const scenario::GuestMount& each : guest.mounts) {
+    if (const std::string top = top_of_disk(each.disk); each.disk != 0 && fs::create_directory(top)) {
+      check_call(chown(top.c_str(), guest.user.uid, guest.user.gid), "chown " + each.path);
+      check_call(chmod(top.c_str(), each.permissions), "chmod " + each.path);
+      sync();
+    }
+  }
+}
 
 // An overlay needs some blocks and inodes to mount, and turns read-only without them. So that a full disk has them, it
 // may use the blocks that ext4 holds back, and the inodes of some files that are kept only for this.
@@ -108,7 +138,7 @@ void mount_kernel_folders() {
 // read-only, and cannot be removed.
 void mount_one_of_scenario(const scenario::GuestMount& which, const scenario::Guest& guest) {
   const scenario::User& user = guest.user;
-  const fs::path source = kTree + scenario::first_place_of(guest, which.path);
+  const fs::path source = staged_path_of(guest, which.path);
   const fs::path target = kRoot + which.path;
   if (which.in_memory()) {
     mount_on(target, "tmpfs", "tmpfs",
@@ -117,7 +147,10 @@ void mount_one_of_scenario(const scenario::GuestMount& which, const scenario::Gu
   } else if (which.path != "/") {
     // The guest may have renamed a folder above it before this boot.
     const bool is_file = fs::is_regular_file(source);
-    fs::create_directories(is_file ? source.parent_path() : source);
+    if (fs::create_directories(is_file ? source.parent_path() : source) &&
+        scenario::disk_mounted_over(guest, which.path) != nullptr) {
+      check_call(chown(source.c_str(), user.uid, user.gid), "chown " + which.path);
+    }
     fs::create_directories(is_file ? target.parent_path() : target);
     if (!fs::exists(target)) {
       check_call(mknod(target.c_str(), S_IFREG, 0), "make " + which.path);
@@ -173,7 +206,7 @@ void enter_working_folder(const scenario::Guest& guest) {
 // The guest may have removed a file there, or replaced it by a folder, or the other way round.
 bool fits_its_first_place(const fs::path& target, const scenario::GuestMount& second, const scenario::Guest& guest) {
   std::error_code missing;
-  const fs::file_status first = fs::status(kTree + scenario::first_place_of(guest, second.path), missing);
+  const fs::file_status first = fs::status(staged_path_of(guest, second.path), missing);
   const bool can_be_folder = fs::is_directory(first) || missing == std::errc::no_such_file_or_directory;
   return fs::is_regular_file(target, missing) ? fs::is_regular_file(first) : can_be_folder;
 }
@@ -201,10 +234,22 @@ bool is_in_memory(const std::string& path) {
   return statfs(path.c_str(), &status) == 0 && status.f_type == TMPFS_MAGIC;
 }
 
-FileDescriptor mount_bare_disk() {
+std::string staged_path_of(const scenario::Guest& guest, const std::string& path) {
+  const std::string first = scenario::first_place_of(guest, path);
+  const scenario::GuestMount* disk = scenario::disk_mounted_over(guest, first);
+  return disk != nullptr ? top_of_disk(disk->disk) + first.substr(disk->path.size()) : kTree + first;
+}
+
+std::vector<FileDescriptor> mount_bare_disks(const scenario::Guest& guest) {
   enter_staging_folder();
-  mount_disk();
-  return FileDescriptor::open("disk", O_RDONLY);
+  std::vector<FileDescriptor> disks(guest.disk_count());
+  for (size_t number = 0; number < disks.size(); ++number) {
+    if (number == 0 || !guest.disks[number - 1].is_raw) {
+      mount_disk(mount_of_disk(number), number == 0 ? kDisk : "/dev/" + guest.disks[number - 1].device);
+      disks[number] = FileDescriptor::open(mount_of_disk(number), O_RDONLY);
+    }
+  }
+  return disks;
 }
 
 void renew_mounts(const FileDescriptor& staging, const scenario::Guest& guest) {
@@ -259,11 +304,12 @@ FileDescriptor build_root(const BootPlan& plan) {
   umask(022);
   FileDescriptor staging = enter_staging_folder();
   mount_host("host", kLowerTree);
-  if (plan.is_disk_blank) {
+  if (plan.is_disk_blank()) {
     format_disk(kDisk);
   }
   mount_disk();
   mount_overlay(has_image);
+  set_up_further_disks(plan);
   mount_on(kRoot, nullptr, kTree, "", MS_BIND);
   if (!has_image) {
     mount_own(plan.purpose, scenario::kWorkingFolder, 0755, guest.user);
@@ -287,7 +333,7 @@ void set_up_files(const BootPlan& plan) {
   const scenario::Guest& guest = plan.guest;
   enter_working_folder(guest);
   // An image's lower layer has them.
-  if ((plan.is_disk_blank && guest.image.empty()) || is_in_memory(".")) {
+  if ((plan.is_disk_blank() && guest.image.empty()) || is_in_memory(".")) {
     copy_scenario_files(guest);
     sync();
   }

@@ -14,6 +14,9 @@ inline constexpr const char* kRoot = "root";
 inline constexpr const char* kTree = "tree";           // The overlay, with nothing mounted on it.
 inline constexpr const char* kChanges = "disk/upper";  // Its upper layer.
 
+// Where the staging folder has what lies at that path of the guest's, if that is on any disk.
+std::string staged_path_of(const scenario::Guest& guest, const std::string& path);
+
 bool is_in_memory(const std::string& path);
 void format_disk(const char* device);
 // Leaves this process in the root that programs see, and gives the staging folder.
@@ -29,8 +32,9 @@ void corrupt_files(const std::string& guest);
 // Returns when the run is over, with every program gone.
 void supervise(const BootPlan& plan, const FileDescriptor& staging);
 // These are for a boot that runs no program.
-FileDescriptor mount_bare_disk();
-void write_kept_sectors();
+// By number. A raw one has none.
+std::vector<FileDescriptor> mount_bare_disks(const scenario::Guest& guest);
+void write_kept_sectors(const scenario::Guest& guest);
 void export_files(const FileDescriptor& staging, const scenario::Guest& guest);
 
 }  // namespace simclock::vm

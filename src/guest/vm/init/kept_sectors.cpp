@@ -14,7 +14,8 @@ namespace {
 // A file that the journal does not have stays closed, and its sectors are lost with it.
 class RecoveredFile {
  public:
-  RecoveredFile(const FileDescriptor& disk, const KeptSectors& first) : id_{first.inode, first.generation} {
+  RecoveredFile(const FileDescriptor& disk, const KeptSectors& first)
+      : disk_(first.disk), id_{first.inode, first.generation} {
     constexpr int kByInodeAndGeneration = 1;
     struct {
       unsigned size;
@@ -29,7 +30,7 @@ class RecoveredFile {
   ~RecoveredFile() { futimens(file_.get(), std::array{before_.st_atim, before_.st_mtim}.data()); }
 
   [[nodiscard]] bool has(const KeptSectors& sectors) const {
-    return id_ == std::array{sectors.inode, sectors.generation};
+    return disk_ == sectors.disk && id_ == std::array{sectors.inode, sectors.generation};
   }
   // False if they are lost after all, as when only a deletion that was lost too had made room for them.
   bool write(uint64_t offset, std::string_view bytes) {
@@ -37,6 +38,7 @@ class RecoveredFile {
   }
 
  private:
+  uint64_t disk_;
   std::array<uint32_t, 2> id_;
   FileDescriptor file_;
   struct stat before_ {};
@@ -44,16 +46,16 @@ class RecoveredFile {
 
 }  // namespace
 
-void write_kept_sectors() {
+void write_kept_sectors(const scenario::Guest& guest) {
   std::ifstream kept(kKeptSectorsFile);
-  const FileDescriptor disk = mount_bare_disk();
+  const std::vector<FileDescriptor> disks = mount_bare_disks(guest);
   std::optional<RecoveredFile> file;
   std::string bytes;
   for (KeptSectors sectors; kept.read(reinterpret_cast<char*>(&sectors), sizeof sectors);) {
     bytes.resize(sectors.size);
     kept.read(bytes.data(), std::ssize(bytes));
     if (!file || !file->has(sectors)) {
-      file.emplace(disk, sectors);
+      file.emplace(disks.at(sectors.disk), sectors);
     }
     file->write(sectors.offset, bytes);
   }

@@ -24,7 +24,7 @@ void open_streams() {
 void run() {
   const auto plan = decode<BootPlan>(read_file(kPlanFile));
   if (plan.purpose == BootPurpose::kWriteKeptSectors) {
-    return write_kept_sectors();
+    return write_kept_sectors(plan.guest);
   }
   const FileDescriptor staging = build_root(plan);
   if (plan.purpose != BootPurpose::kExport) {

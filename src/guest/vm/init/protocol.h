@@ -34,16 +34,19 @@ struct ServedNames {
 struct KeptSectors {
   uint32_t inode = 0, generation = 0;
   uint64_t offset = 0, size = 0;
+  uint64_t disk = 0;
 };
 
 enum class BootPurpose : uint8_t { kRun, kExport, kWriteKeptSectors };
 
 struct BootPlan {
   scenario::Guest guest;
-  bool is_disk_blank = false;
+  std::vector<uint8_t> are_disks_blank;  // By number.
   BootPurpose purpose = BootPurpose::kRun;
   std::optional<ServedNames> names;  // If init is to serve them.
-  SIMCLOCK_FIELDS(guest, is_disk_blank, purpose, names)
+
+  [[nodiscard]] bool is_disk_blank(size_t number = 0) const { return are_disks_blank[number] != 0; }
+  SIMCLOCK_FIELDS(guest, are_disks_blank, purpose, names)
 };
 
 // The value of SIMCLOCK_ORDER_SIGNAL is one of these, negated, or else a step of CLOCK_REALTIME.

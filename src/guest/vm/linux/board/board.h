@@ -39,6 +39,7 @@ void simclock_set_writeback(u64 now, u64 delay);
 void simclock_retime_disk(u64 now);
 void __noreturn simclock_lose_power(void);
 long simclock_take_corruption(void __user* into);
+long simclock_find_data(struct simclock_data __user* order);
 long simclock_flip_bit(const struct simclock_flip __user* from);
 int simclock_read_file(int handle, unsigned long long* offset, char* into, int length);
 void simclock_nic_receive(const struct simclock_answer* packet);
@@ -86,5 +87,12 @@ extern struct simclock_usage simclock_usage;
 extern bool simclock_is_in_user_code;
 extern bool simclock_counts_programs;
 
-// The disk's ext4, once it is mounted.
-extern struct super_block* simclock_file_system;
+struct simclock_disk {
+  unsigned int number;
+  u64 first_sector;  // In the host's file.
+  bool is_raw;
+  struct super_block* file_system;  // Once init has mounted it.
+};
+extern struct simclock_disk simclock_disks[SIMCLOCK_MAX_DISKS];
+struct block_device;
+struct simclock_disk* simclock_disk_of(struct block_device* device);

@@ -1,9 +1,9 @@
 // SPDX-License-Identifier: GPL-2.0
-// /dev/sda: a sparse file on the host. The worker says how long each request takes.
+// /dev/sda and any further disks: parts of a sparse file on the host. The worker says how long each request takes.
 #include <linux/blkdev.h>
 #include <linux/hrtimer.h>
+#include <linux/init.h>
 #include <linux/major.h>
-#include <linux/moduleparam.h>
 #include <linux/sizes.h>
 #include <linux/slab.h>
 #include <linux/time-internal.h>
@@ -12,8 +12,16 @@
 
 #include "board.h"
 
-static unsigned long disk_bytes;
-core_param(disk_bytes, disk_bytes, ulong, 0);
+// Each is NAME:FIRST_SECTOR:SECTORS:IS_RAW:ROTATES, with commas between them.
+static char disks[SIMCLOCK_MAX_DISKS * 64];
+static int __init take_disks(char* text) { return strscpy(disks, text) >= 0; }
+__setup("disks=", take_disks);
+
+struct simclock_disk simclock_disks[SIMCLOCK_MAX_DISKS];
+
+struct simclock_disk* simclock_disk_of(struct block_device* device) {
+  return device->bd_disk->private_data;
+}
 
 // A writer, or a reader with more to submit, waits while the queue is longer than this, to leave room for others.
 #define LONGEST_QUEUE_NS (2 * NSEC_PER_MSEC)
@@ -93,22 +101,29 @@ void simclock_retime_disk(u64 now) {
 
   list_for_each_entry(request, &in_flight, list) {
     ktime_t* const instants[] = {&request->flushed, &request->drained, &request->transferred};
+    const struct simclock_sectors which = {.disk = simclock_disk_of(request->bio->bi_bdev)->number};
 
     for (size_t each = 0; each < ARRAY_SIZE(instants); ++each) {
-      *instants[each] = simclock_ask(SIMCLOCK_DISK_RETIME, *instants[each], NULL, 0)->reply.time;
+      *instants[each] = simclock_ask(SIMCLOCK_DISK_RETIME, *instants[each], &which, sizeof(which))->reply.time;
     }
   }
   time_travel_del_event(&retimed);
   time_travel_add_event_rel(&retimed, now - time_travel_now());
 }
 
+static bool makes_zeros(struct bio* bio) { return bio_op(bio) == REQ_OP_DISCARD || bio_op(bio) == REQ_OP_WRITE_ZEROES; }
+
 static struct simclock_reply ask(struct bio* bio, enum simclock_request_kind kind, unsigned int done,
                                  unsigned int bytes) {
-  const struct simclock_sectors sectors = {.first = bio->bi_iter.bi_sector + (done >> SECTOR_SHIFT),
-                                           .count = bytes >> SECTOR_SHIFT,
-                                           .bypass_cache = !!(bio->bi_opf & REQ_FUA)};
-  const struct simclock_reply reply =
-      simclock_ask(kind, bytes, &sectors, op_is_write(bio_op(bio)) ? sizeof(sectors) : 0)->reply;
+  const struct simclock_disk* disk = simclock_disk_of(bio->bi_bdev);
+  const struct simclock_sectors sectors = {
+      .first = disk->first_sector + bio->bi_iter.bi_sector + (done >> SECTOR_SHIFT),
+      .count = bytes >> SECTOR_SHIFT,
+      .bypass_cache = !!(bio->bi_opf & REQ_FUA),
+      .disk = disk->number,
+      .is_written = op_is_write(bio_op(bio)),
+      .become_zeros = makes_zeros(bio)};
+  const struct simclock_reply reply = simclock_ask(kind, bytes, &sectors, sizeof(sectors))->reply;
 
   if (reply.kind == SIMCLOCK_IO_ERROR) {
     bio->bi_status = BLK_STS_IOERR;
@@ -138,13 +153,13 @@ static struct request_in_flight* join_queue(struct bio* bio) {
     request->flushed = ask(bio, SIMCLOCK_DISK_FLUSH, 0, 0).time;
   }
   for (unsigned int left = bio->bi_iter.bi_size; left > 0;) {
-    const unsigned int bytes = min_t(unsigned int, left, LARGEST_REQUEST);
+    const unsigned int bytes = makes_zeros(bio) ? left : min_t(unsigned int, left, LARGEST_REQUEST);
     const struct simclock_reply reply = ask(bio, SIMCLOCK_DISK_TRANSFER, bio->bi_iter.bi_size - left, bytes);
 
     left -= bytes;
     request->drained = reply.free_until;
     request->transferred = max_t(ktime_t, request->transferred, reply.time);
-    if (left > 0 || op_is_write(bio_op(bio))) {
+    if (left > 0 ? !reply.has_seeks : op_is_write(bio_op(bio))) {
       wait_for_room(request);
     }
   }
@@ -157,17 +172,18 @@ static void submit(struct bio* bio) {
   const bool is_write = op_is_write(bio_op(bio));
   const enum simclock_request_kind kind = is_write ? SIMCLOCK_DISK_WROTE : SIMCLOCK_DISK_READ;
   struct request_in_flight* const request = join_queue(bio);
-  sector_t first = bio->bi_iter.bi_sector;
+  const sector_t first_of_disk = simclock_disk_of(bio->bi_bdev)->first_sector;
+  sector_t first = first_of_disk + bio->bi_iter.bi_sector;
   size_t count = 0;
   struct bvec_iter position;
   struct bio_vec part;
 
-  if (bio->bi_status != BLK_STS_OK) {
+  if (bio->bi_status != BLK_STS_OK || makes_zeros(bio)) {
     await_answer(request);
     return;
   }
   bio_for_each_segment(part, bio, position) {
-    const u64 offset = position.bi_sector << SECTOR_SHIFT;
+    const u64 offset = (first_of_disk + position.bi_sector) << SECTOR_SHIFT;
     const int moved = is_write ? os_pwrite_file(SIMCLOCK_DISK_FD, bvec_virt(&part), part.bv_len, offset)
                                : os_pread_file(SIMCLOCK_DISK_FD, bvec_virt(&part), part.bv_len, offset);
     if (moved != part.bv_len) {
@@ -188,27 +204,60 @@ static void submit(struct bio* bio) {
   await_answer(request);
 }
 
-void simclock_note_allocation(u64 offset, u64 bytes, bool are_contents) {
-  const struct simclock_sectors sectors = {
-      .first = offset >> SECTOR_SHIFT, .count = bytes >> SECTOR_SHIFT, .are_contents = are_contents};
+void simclock_note_allocation(struct super_block* mounted, u64 offset, u64 bytes, bool are_contents) {
+  const struct simclock_disk* disk = simclock_disk_of(mounted->s_bdev);
+  const struct simclock_sectors sectors = {.first = disk->first_sector + (offset >> SECTOR_SHIFT),
+                                           .count = bytes >> SECTOR_SHIFT,
+                                           .are_contents = are_contents,
+                                           .disk = disk->number};
 
-  simclock_tell(SIMCLOCK_DISK_ALLOCATED, 0, &sectors, sizeof(sectors));
+  if (!disk->is_raw) {
+    simclock_tell(SIMCLOCK_DISK_ALLOCATED, 0, &sectors, sizeof(sectors));
+  }
 }
 
 static const struct block_device_operations operations = {.submit_bio = submit};
 
-static int __init add_simulated_disk(void) {
+static int __init add_simulated_disk(unsigned int number, char* text) {
+  const int minors_of_each = 16;
+  const char* name = strsep(&text, ":");
+  struct simclock_disk* own = &simclock_disks[number];
   struct queue_limits limits = {.features = BLK_FEAT_WRITE_CACHE | BLK_FEAT_FUA};
-  struct gendisk* disk = blk_alloc_disk(&limits, NUMA_NO_NODE);
+  struct gendisk* disk;
+  u64 sectors;
+  int is_raw, rotates;
 
+  if (sscanf(text, "%llu:%llu:%d:%d", &own->first_sector, &sectors, &is_raw, &rotates) != 4) {
+    return -EINVAL;
+  }
+  own->number = number;
+  own->is_raw = is_raw;
+  limits.features |= rotates ? BLK_FEAT_ROTATIONAL : 0;
+  if (is_raw) {
+    limits.max_hw_discard_sectors = limits.max_write_zeroes_sectors = INT_MAX >> SECTOR_SHIFT;
+  }
+  disk = blk_alloc_disk(&limits, NUMA_NO_NODE);
   if (IS_ERR(disk)) {
     return PTR_ERR(disk);
   }
   disk->major = SCSI_DISK0_MAJOR;
+  disk->first_minor = number * minors_of_each;
   disk->minors = 1;
+  disk->flags |= number > 0 ? GENHD_FL_NO_PART : 0;
   disk->fops = &operations;
-  strscpy(disk->disk_name, "sda");
-  set_capacity(disk, disk_bytes >> SECTOR_SHIFT);
+  disk->private_data = own;
+  strscpy(disk->disk_name, name);
+  set_capacity(disk, sectors);
   return add_disk(disk);
 }
-device_initcall(add_simulated_disk);
+
+static int __init add_simulated_disks(void) {
+  char* rest = disks;
+  int error = 0;
+
+  for (unsigned int number = 0; rest && !error; ++number) {
+    error = add_simulated_disk(number, strsep(&rest, ","));
+  }
+  return error;
+}
+device_initcall(add_simulated_disks);

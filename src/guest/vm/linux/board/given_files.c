@@ -1,6 +1,7 @@
 // SPDX-License-Identifier: GPL-2.0
 // Files that the scenario gives lie under an overlay, and must yet behave as if they were on ext4 and its disk.
 #include <linux/bio.h>
+#include <linux/hash.h>
 #include <linux/magic.h>
 #include <linux/pagemap.h>
 #include <linux/uio.h>
@@ -9,7 +10,7 @@
 #include "board.h"
 
 struct super_block* simclock_keeper_of(struct super_block* mounted) {
-  return mounted->s_magic == OVERLAYFS_SUPER_MAGIC ? simclock_file_system : mounted;
+  return mounted->s_magic == OVERLAYFS_SUPER_MAGIC ? simclock_disks[0].file_system : mounted;
 }
 
 void simclock_note_replacement(struct inode* by) {
@@ -18,9 +19,13 @@ void simclock_note_replacement(struct inode* by) {
   }
 }
 
-// The worker has the bytes, so any of the disk's will do. Gives the last of the requests, yet to be submitted.
-static struct bio* ask_disk_for(size_t bytes) {
+// The worker has the bytes, so any of the disk's will do, if they are in sequence just when the file's are.
+// Gives the last of the requests, yet to be submitted.
+static struct bio* ask_disk_for(int handle, loff_t offset, size_t bytes) {
   static struct page* nowhere;
+  struct block_device* const disk = simclock_disks[0].file_system->s_bdev;
+  const sector_t reach = round_down(bdev_nr_sectors(disk) / 2, PAGE_SECTORS);
+  sector_t sector = ((u64)hash_32(handle & ~SIMCLOCK_FILE_MARKS, 32) + (offset >> PAGE_SHIFT)) * PAGE_SECTORS;
   struct bio* last = NULL;
 
   if (!nowhere) {
@@ -28,9 +33,11 @@ static struct bio* ask_disk_for(size_t bytes) {
   }
   for (size_t pages = DIV_ROUND_UP(bytes, PAGE_SIZE); pages > 0; --pages) {
     if (!last || last->bi_vcnt == BIO_MAX_VECS) {
-      last = blk_next_bio(last, simclock_file_system->s_bdev, bio_max_segs(pages), REQ_OP_READ, GFP_NOFS);
+      last = blk_next_bio(last, disk, bio_max_segs(pages), REQ_OP_READ, GFP_NOFS);
+      last->bi_iter.bi_sector = sector % reach;
     }
     __bio_add_page(last, nowhere, PAGE_SIZE, 0);
+    sector += PAGE_SECTORS;
   }
   return last;
 }
@@ -63,7 +70,7 @@ ssize_t simclock_read_directly(struct kiocb* call, struct iov_iter* to, int hand
     return 0;
   }
   if (is_sync_kiocb(call)) {
-    return wait_for(ask_disk_for(bytes));
+    return wait_for(ask_disk_for(handle, call->ki_pos, bytes));
   }
   call->ki_flags &= ~IOCB_NOWAIT;  // The worker answers at once.
   bytes = filemap_read(call, to, 0);
@@ -71,7 +78,7 @@ ssize_t simclock_read_directly(struct kiocb* call, struct iov_iter* to, int hand
     return bytes;
   }
   call->private = (void*)bytes;
-  request = ask_disk_for(bytes);
+  request = ask_disk_for(handle, call->ki_pos - bytes, bytes);
   request->bi_private = call;
   request->bi_end_io = end_direct_read;
   submit_bio(request);
@@ -130,7 +137,7 @@ static void fill(struct folio* page, int handle) {
 
 int simclock_read_page(struct file* file, struct folio* page, int handle) {
   const size_t cold = cold_bytes(file, handle, page->index, 1);
-  const int error = cold ? wait_for(ask_disk_for(cold)) : 0;
+  const int error = cold ? wait_for(ask_disk_for(handle, folio_pos(page), cold)) : 0;
 
   if (!error) {
     fill(page, handle);
@@ -176,7 +183,7 @@ void simclock_read_ahead(struct readahead_control* wanted, int handle) {
     fill(page, handle);
     awaited->pages[awaited->count++] = page;
   }
-  request = ask_disk_for(cold);
+  request = ask_disk_for(handle, folio_pos(awaited->pages[0]), cold);
   request->bi_private = awaited;
   request->bi_end_io = end_read_ahead;
   submit_bio(request);

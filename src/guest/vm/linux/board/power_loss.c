@@ -7,8 +7,6 @@
 #include "../../../../fs/ext4/ext4.h"
 #include "board.h"
 
-struct super_block* simclock_file_system;
-
 // Blocks of a file that a transaction has freed or moved. Until it commits, the disk's copy of the file has the old
 // ones, which no later write can reach.
 struct removal {
@@ -16,27 +14,38 @@ struct removal {
   tid_t transaction;
   u32 first, last;
 };
-static DEFINE_XARRAY(removals);  // By inode.
+static DEFINE_XARRAY(removals);  // By key_of.
 
-void simclock_note_file_system(struct super_block* mounted) { simclock_file_system = mounted; }
+void simclock_note_file_system(struct super_block* mounted) {
+  struct simclock_disk* disk = simclock_disk_of(mounted->s_bdev);
 
-static bool is_committed(tid_t transaction) {
-  return tid_geq(EXT4_SB(simclock_file_system)->s_journal->j_commit_sequence, transaction);
+  disk->file_system = disk->is_raw ? NULL : mounted;
+}
+
+static struct simclock_disk* disk_of(const struct inode* inode) { return simclock_disk_of(inode->i_sb->s_bdev); }
+
+static unsigned long key_of(const struct inode* inode) {
+  return inode->i_ino * SIMCLOCK_MAX_DISKS + disk_of(inode)->number;
+}
+
+static bool is_committed(const struct inode* inode, tid_t transaction) {
+  return tid_geq(EXT4_SB(inode->i_sb)->s_journal->j_commit_sequence, transaction);
 }
 
 void simclock_note_removal(const struct inode* inode, u32 transaction, u32 first, u32 last) {
   struct removal* each;
 
-  if (inode->i_sb != simclock_file_system || !S_ISREG(inode->i_mode) || (inode->i_state & I_FREEING)) {
+  if (inode->i_sb->s_magic != EXT4_SUPER_MAGIC || disk_of(inode)->is_raw || !S_ISREG(inode->i_mode) ||
+      (inode->i_state & I_FREEING)) {
     return;
   }
   each = kmalloc(sizeof(*each), GFP_NOFS | __GFP_NOFAIL);
-  *each = (struct removal){xa_load(&removals, inode->i_ino), transaction, first, last};
-  xa_store(&removals, inode->i_ino, each, GFP_NOFS | __GFP_NOFAIL);
+  *each = (struct removal){xa_load(&removals, key_of(inode)), transaction, first, last};
+  xa_store(&removals, key_of(inode), each, GFP_NOFS | __GFP_NOFAIL);
   while (each->earlier) {
     struct removal* old = each->earlier;
 
-    if (is_committed(old->transaction) || (first <= old->first && old->last <= last)) {
+    if (is_committed(inode, old->transaction) || (first <= old->first && old->last <= last)) {
       each->earlier = old->earlier;
       kfree(old);
     } else if (old->transaction == transaction) {
@@ -48,8 +57,8 @@ void simclock_note_removal(const struct inode* inode, u32 transaction, u32 first
 }
 
 static bool is_removed(const struct inode* inode, u64 first, u64 last) {
-  for (struct removal* each = xa_load(&removals, inode->i_ino); each; each = each->earlier) {
-    if (!is_committed(each->transaction) && each->first <= last && first <= each->last) {
+  for (struct removal* each = xa_load(&removals, key_of(inode)); each; each = each->earlier) {
+    if (!is_committed(inode, each->transaction) && each->first <= last && first <= each->last) {
       return true;
     }
   }
@@ -58,7 +67,8 @@ static bool is_removed(const struct inode* inode, u64 first, u64 last) {
 
 static void tell_blocks(const struct inode* inode, u64 first, u64 on_disk, u64 count) {
   const int to_sectors = inode->i_blkbits - SECTOR_SHIFT;
-  const struct simclock_sectors place = {.first = on_disk << to_sectors, .count = count << to_sectors};
+  const struct simclock_sectors place = {.first = disk_of(inode)->first_sector + (on_disk << to_sectors),
+                                         .count = count << to_sectors};
 
   if (!is_removed(inode, first, first + count - 1)) {
     simclock_tell(SIMCLOCK_LAST_EXTENT, first << to_sectors, &place, sizeof(place));
@@ -91,19 +101,28 @@ static void tell_unwritten_pages(struct inode* inode) {
   }
 }
 
-void simclock_lose_power(void) {
+static void tell_files(const struct simclock_disk* disk) {
   struct inode* inode;
 
-  list_for_each_entry(inode, &simclock_file_system->s_inodes, i_sb_list) {
+  list_for_each_entry(inode, &disk->file_system->s_inodes, i_sb_list) {
     const struct simclock_last_file file = {.inode = inode->i_ino,
                                             .generation = inode->i_generation,
                                             .size = inode->i_size,
-                                            .is_committed = is_committed(EXT4_I(inode)->i_datasync_tid)};
+                                            .disk = disk->number,
+                                            .is_committed = is_committed(inode, EXT4_I(inode)->i_datasync_tid)};
 
     if (S_ISREG(inode->i_mode) && !(inode->i_state & (I_NEW | I_FREEING))) {
       simclock_tell(SIMCLOCK_LAST_FILE, 0, &file, sizeof(file));
       tell_extents(inode);
       tell_unwritten_pages(inode);
+    }
+  }
+}
+
+void simclock_lose_power(void) {
+  for (size_t number = 0; number < SIMCLOCK_MAX_DISKS; ++number) {
+    if (simclock_disks[number].file_system) {
+      tell_files(&simclock_disks[number]);
     }
   }
   simclock_ask(SIMCLOCK_ADVANCE, time_travel_now(), NULL, 0);

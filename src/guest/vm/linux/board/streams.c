@@ -149,6 +149,9 @@ static long control(struct file* file, unsigned int command, unsigned long argum
   if (stream->kind != SIMCLOCK_CONTROL || !is_global_init(current)) {
     return -ENOTTY;
   }
+  if (command == SIMCLOCK_FIND_DATA) {
+    return simclock_find_data((void __user*)argument);
+  }
   return command == SIMCLOCK_FLIP_BIT ? simclock_flip_bit((void __user*)argument)
                                       : simclock_take_corruption((void __user*)argument);
 }

@@ -11,6 +11,7 @@ enum {
   SIMCLOCK_TRANSLATIONS_FD = 5,
   SIMCLOCK_ORDER_SIGNAL = 40,  // A real-time one, since those queue.
   SIMCLOCK_MAX_ORDERS = 64,    // That init has yet to obey. The worker keeps the rest.
+  SIMCLOCK_MAX_DISKS = 32,
   SIMCLOCK_MAX_PAYLOAD = 32768,
 };
 
@@ -50,11 +51,13 @@ enum simclock_request_kind {
   SIMCLOCK_FILE_SPEND_WARMTH,  // The payload is a simclock_file_pages. It gives how many of them were named before.
 
   // For `time` bytes. The reply's `time` is when the disk answers, and its `free_until` when the queue will be empty.
-  SIMCLOCK_DISK_TRANSFER,  // A write's payload is a simclock_sectors.
+  // The payload of these three is a simclock_sectors. All the disks lie in one file, by which sectors are numbered.
+  SIMCLOCK_DISK_TRANSFER,
   SIMCLOCK_DISK_FLUSH,
   SIMCLOCK_DISK_RETIME,      // The reply's `time` stands for `time`, which one of those two gave before a change.
-  SIMCLOCK_DISK_FLIP,        // The disk's bit number `time` has been flipped when the reply comes.
+  SIMCLOCK_DISK_FLIP,        // The file's bit number `time` has been flipped when the reply comes.
   SIMCLOCK_DISK_ALLOCATED,   // The payload is a simclock_sectors. There is no reply.
+  SIMCLOCK_DISK_FIND_DATA,   // From `time` to `free_until`, the reply has the first pages with data in those sectors.
   SIMCLOCK_NEXT_CORRUPTION,  // The reply's payload is for init.
 
   // These get no reply. The payload is the XXH64 of each sector from number `time` on.
@@ -83,18 +86,28 @@ struct simclock_sectors {
   __u64 count;
   __u64 bypass_cache;  // Of a write: it needs no flush.
   __u64 are_contents;  // Of an allocation: they are a regular file's.
+  __u64 disk;
+  __u64 is_written;
+  __u64 become_zeros;  // Of a write: the worker does that.
 };
 
 struct simclock_last_file {
   __u32 inode, generation;
   __u64 size;
+  __u64 disk;
   __u64 is_committed;  // The journal has its size, and all its extents.
 };
 
 // Init's ioctls on /dev/simclock/control.
 enum {
   SIMCLOCK_TAKE_CORRUPTION = 0x5c00,  // Into SIMCLOCK_MAX_PAYLOAD bytes. It gives the size.
-  SIMCLOCK_FLIP_BIT,                  // EXDEV if the file is not on the disk.
+  SIMCLOCK_FLIP_BIT,                  // EXDEV if the file is not on a disk.
+  SIMCLOCK_FIND_DATA,
+};
+// For a raw disk. It sets both ends to those of the first run of pages from `end` on that hold anything but zeros.
+struct simclock_data {
+  __u64 descriptor;
+  __u64 start, end;
 };
 struct simclock_flip {
   __u64 descriptor;
@@ -186,5 +199,6 @@ struct simclock_reply {
   __u64 price;                    // In picoseconds, also of a packet that leaves or arrives.
   __u64 acts_at;                  // The stack may not have the packet that arrives before this.
   __u64 is_in_train;              // It does not wait for a core to wake, and is paid for afterwards.
+  __u64 has_seeks;                // So the rest of the request is not to wait for others' turns.
   struct simclock_prices prices;  // From now on.
 };

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <vector>
+
+#include "guest/devices/disk_fault_watch.h"
+#include "guest/devices/disk_queue.h"
+#include "guest/devices/disk_statistics.h"
+#include "guest/vm/disk_store.h"
+#include "guest/vm/linux/board/wire.h"
+
+namespace simclock::vm {
+
+// The queues of a VM's disks during one boot. They are sound and quick until they are given their settings.
+class BoardDisks {
+ public:
+  struct Answer {
+    simclock_reply_kind outcome = SIMCLOCK_GO;
+    Instant at;
+    Instant drained_at;
+    bool has_seeks = false;
+  };
+
+  BoardDisks(DiskStore& store, const std::vector<devices::DiskQueue>& queues);
+
+  DiskStore& store() { return store_; }
+
+  // With no settings, each has the defaults. Only requests from then on can meet a fault, and only if there is a watch.
+  void begin_with(Instant now, const scenario::GuestSettings* settings, devices::DiskFaultWatch* watch);
+  void change(Instant at, const scenario::GuestSettings* settings);
+  // The kernel must then ask `retime` about each instant that it was given.
+  [[nodiscard]] bool has_untold_changes() const { return has_untold_changes_; }
+  [[nodiscard]] Instant retime(size_t disk, Instant given) const;
+  void forget_changes();
+
+  Answer transfer(Instant now, const simclock_sectors& sectors);
+  Answer flush(Instant now, size_t disk);
+  void add_to(guest::Usage& usage, Instant at) const;
+
+ private:
+  struct Disk {
+    devices::DiskQueue queue;
+    devices::DiskStatistics statistics;
+    std::vector<devices::Retiming> untold_retimings;
+  };
+
+  void meet(size_t disk, devices::DiskFaultWatch::Use use);
+
+  DiskStore& store_;
+  std::vector<Disk> disks_;
+  devices::DiskFaultWatch* watch_ = nullptr;
+  bool has_untold_changes_ = false;
+};
+
+}  // namespace simclock::vm

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "guest/disk_faults.h"
+#include "guest/kernel/files/storage/ranges.h"
+#include "guest/vm/disk_faults.h"
+#include "guest/vm/disk_file.h"
+#include "scenario/scenario.h"
+
+namespace simclock::vm {
+
+// What a VM's disks hold, from boot to boot. They lie one after another in one file of the host's.
+class DiskStore {
+ public:
+  DiskStore(const std::filesystem::path& path, const scenario::Guest& guest, bool may_lose_power);
+
+  DiskFile& file() { return file_; }
+  DiskFaults& faults(size_t disk) { return faults_.at(disk); }
+  // As the kernel's command line has them.
+  [[nodiscard]] std::string describe() const;
+  // For a boot, which formats those that are.
+  std::vector<uint8_t> take_which_are_blank();
+
+  // While the power is off.
+  void empty(size_t disk);
+  // Undoes the unsaved writes that a power loss does not keep, and returns the sectors that it tore and kept.
+  kernel::FileRanges lose_power(const guest::Tear& tear, Instant at);
+  // `bit` is counted from the start of the file.
+  void flip(uint64_t bit);
+
+ private:
+  const scenario::Guest& guest_;
+  std::vector<kernel::FileRange> sectors_;
+  DiskFile file_;
+  std::vector<DiskFaults> faults_;
+  std::vector<uint8_t> are_blank_;
+};
+
+}  // namespace simclock::vm

@@ -1,0 +1,326 @@
+"""A guest's `disks`: folders and raw devices, each with its own queue, journal and faults."""
+
+import json
+
+import pytest
+from pytest import approx
+
+from support.disk_figures import MB, scenario_of
+from support.python_guests import BOTH_KINDS
+
+RAW = {"device": "/dev/sdb", "size": "256MiB"}
+DISKS = {"wal": {"at": "/wal", "size": "256MiB"}, "raw": RAW}
+TOOLS = """
+import errno, fcntl, stat, struct
+def outcome(action, *arguments):
+    try:
+        return action(*arguments)
+    except OSError as error:
+        return errno.errorcode[error.errno]
+def block(fill, size=4096):
+    memory = mmap.mmap(-1, size)
+    memory.write(fill * size)
+    return memory
+def save(path, data=b"x"):
+    fd = os.open(path, os.O_RDWR | os.O_CREAT)
+    os.write(fd, data)
+    os.fsync(fd)
+    return fd
+def is_first_boot():
+    return not os.path.exists("booted") and bool(save("booted"))
+BLKDISCARD, BLKZEROOUT = 0x1277, 0x127f
+"""
+KILL = {"at": "2s", "kill": "a", "for": "1s"}
+
+
+def with_disks(script, kind="process", events=(), disks=DISKS, **settings):
+    return {**scenario_of(TOOLS + script, kind=kind, disks=disks, **settings), "events": list(events)}
+
+
+def reported(run):
+    return json.loads(run.stdout("a"))
+
+
+def change(at, disk, **settings):
+    return {"at": at, "guest": "a", "set": {"disks": {disk: settings}}}
+
+
+RAW_CALLS = """
+fd, size = os.open("/dev/sdb", os.O_RDWR | os.O_DIRECT | os.O_EXCL | os.O_TRUNC), 256 * MB
+cached, status = os.open("/dev/sdb", os.O_RDWR | os.O_APPEND), os.fstat(fd)
+folder = f"/sys/dev/block/{os.major(status.st_rdev)}:{os.minor(status.st_rdev)}"
+def ask(request):
+    return struct.unpack("q", fcntl.ioctl(fd, request, bytes(8)))[0]
+def wipe(request, offset, length):
+    return outcome(lambda: fcntl.ioctl(fd, request, struct.pack("QQ", offset, length)) and None)
+def allocate(mode, offset, length):
+    libc = ctypes.CDLL(None, use_errno=True)
+    return libc.fallocate(fd, mode, ctypes.c_long(offset), ctypes.c_long(length)) and errno.errorcode[ctypes.get_errno()]
+report(
+    stat.S_ISBLK(status.st_mode), status.st_size, status.st_blocks, status.st_dev == os.stat("/dev").st_dev,
+    ask(0x80081272), *(ask(request) for request in (0x1260, 0x1268, 0x127b, 0x1278, 0x1279, 0x125e, 0x127e)),
+    os.path.basename(os.path.realpath(folder)), os.path.isdir("/sys/class/block/sdb"), "sdb" in os.listdir("/dev"),
+    *(open(f"{folder}/{name}").read() for name in ("size", "queue/rotational", "queue/logical_block_size")),
+    " sdb " in open("/proc/diskstats").read(), " 262144 sdb" in open("/proc/partitions").read(),
+    outcome(os.open, "/dev/sdb", os.O_RDONLY | os.O_EXCL),
+    fcntl.flock(fd, fcntl.LOCK_EX), outcome(fcntl.flock, cached, fcntl.LOCK_EX | fcntl.LOCK_NB),
+    *(outcome(os.lseek, fd, *where) for where in [(0, os.SEEK_END), (1, os.SEEK_END), (-1, 0), (0, os.SEEK_DATA)]),
+    *(outcome(os.pwrite, fd, block(b"a", 8192), at) for at in (0, 8192, 100, size - 4096, size)),
+    *(outcome(os.preadv, fd, [block(b"b", 8192)], at) for at in (0, 100, size - 512, size)),
+    outcome(os.pwrite, cached, b"cached", 20000), outcome(os.ftruncate, fd, 0), outcome(os.fdatasync, fd),
+    wipe(BLKDISCARD, 512, 512), wipe(BLKZEROOUT, 4096, 4096), wipe(BLKDISCARD, 1, 512), wipe(BLKDISCARD, size, 512),
+    allocate(3, 8192, 512), allocate(0, 0, 4096), allocate(16, size - 512, 1024), allocate(17, size - 512, 1024),
+    [os.pread(cached, 1, at).hex() for at in (0, 512, 1024, 4096, 8192, 8704, 20000, size - 1024, size - 1)],
+)
+"""
+
+
+def test_a_raw_device_answers_as_linuxs_does(simclock, vm_kernel):
+    disks = {"raw": {**RAW, "like": "hdd"}}
+    process, vm = (reported(simclock.run(with_disks(RAW_CALLS, kind, disks=disks))) for kind in ("process", "vm"))
+    assert process == vm
+    assert process[:5] == [True, 0, 0, True, 256 * MB]
+    assert process[-1] == ["61", "00", "61", "00", "00", "61", "63", "61", "00"]
+
+
+@BOTH_KINDS
+def test_a_disks_folder_is_a_file_system_of_its_own(simclock, kind):
+    script = """
+save("own")
+size = os.statvfs("/wal")
+def fill():
+    fd = os.open("/wal/large", os.O_RDWR | os.O_CREAT)
+    os.posix_fallocate(fd, 0, 300 * MB)
+report(os.path.ismount("/wal"), os.listdir("/wal"), outcome(os.rename, "own", "/wal/own"), outcome(fill),
+       200 * MB < size.f_blocks * size.f_frsize <= 256 * MB, bool(save("more")), "/dev/vdb /wal ext4" in open("/proc/mounts").read())
+"""
+    assert reported(simclock.run(with_disks(script, kind))) == [True, [], "EXDEV", "ENOSPC", True, True, True]
+
+
+@BOTH_KINDS
+def test_a_sync_saves_only_what_is_on_its_disk(simclock, kind):
+    script = """
+raw = os.open("/dev/sdb", os.O_RDWR)
+if is_first_boot():
+    save("/wal/synced")
+    os.pwrite(raw, b"synced", 0), os.fdatasync(raw)
+    os.mkdir("/wal/unsynced"), os.pwrite(raw, b"unsynced", 8192)
+    save("later")
+    time.sleep(9)
+report(os.listdir("/wal"), os.pread(raw, 6, 0).decode(), os.pread(raw, 1, 8192).hex(), os.path.exists("later"))
+"""
+    assert reported(simclock.run(with_disks(script, kind, [KILL]))) == [["synced"], "synced", "00", True]
+
+
+@BOTH_KINDS
+def test_sync_reaches_every_folders_disk(simclock, kind):
+    script = """
+if is_first_boot():
+    for path in ("own", "/wal/f"):
+        os.write(os.open(path, os.O_WRONLY | os.O_CREAT), b"kept")
+    os.sync(), time.sleep(9)
+report(open("own").read(), open("/wal/f").read())
+"""
+    assert reported(simclock.run(with_disks(script, kind, [KILL]))) == ["kept", "kept"]
+
+
+UNFLUSHED = """
+raw = os.open("/dev/sdb", os.O_RDWR | os.O_DIRECT)
+if is_first_boot():
+    os.pwrite(raw, block(b"o", 2 * MB), 0)
+    fcntl.ioctl(raw, BLKDISCARD, struct.pack("QQ", MB, MB))
+    os.fdatasync(raw)
+    os.pwrite(raw, block(b"n", MB), 0), time.sleep(9)
+seen = block(b"?", 2 * MB)
+os.preadv(raw, [seen], 0)
+sectors = [seen[at : at + 512] for at in range(0, 2 * MB, 512)]
+report(*(sectors.count(fill * 512) for fill in (b"o", b"n", b"\\0")))
+"""
+
+
+def test_a_raw_device_loses_direct_writes_that_no_flush_has_followed(simclock):
+    assert reported(simclock.run(with_disks(UNFLUSHED, events=[KILL]))) == [2048, 0, 2048]
+
+
+@BOTH_KINDS
+def test_a_raw_device_tears_them(simclock, kind):
+    old, new, zeros = reported(simclock.run(with_disks(UNFLUSHED, kind, [KILL], {"raw": {**RAW, "crash": "torn"}})))
+    assert (old + new, zeros) == (2048, 2048) and new == approx(1024, abs=120)
+
+
+@BOTH_KINDS
+@pytest.mark.parametrize("path", ["/dev/sdb", "/wal/f"])
+def test_corrupt_flips_bits_of_what_was_written(simclock, kind, path):
+    script = f"""
+fd = save("{path}", b"x" * 8192)
+time.sleep(2)
+report(sum((byte ^ ord("x")).bit_count() for byte in os.pread(fd, 8192, 0)))
+"""
+    run = simclock.run(with_disks(script, kind, [{"at": "1s", "corrupt": "a", "files": path, "bits": 5}]))
+    assert reported(run) == [5] and len(run.summary["corrupted"]) > 0
+
+
+@BOTH_KINDS
+def test_an_event_fails_one_disk_for_a_while(simclock, kind):
+    script = """
+raw = os.open("/dev/sdb", os.O_RDWR | os.O_DIRECT)
+def uses():
+    return [outcome(os.pwrite, raw, block(b"x"), 0), outcome(os.preadv, raw, [block(b"x")], 0), bool(save("/wal/f"))]
+time.sleep(1.5)
+during = uses()
+time.sleep(1)
+report(during, uses())
+"""
+    run = simclock.run(with_disks(script, kind, [{**change("1s", "raw", errors="100%"), "for": "1s"}]))
+    assert reported(run) == [["EIO", "EIO", True], [4096, 4096, True]]
+    assert run.summary["missed_events"] == 0
+
+
+@BOTH_KINDS
+def test_a_slowed_disk_holds_up_only_its_own_requests(simclock, kind):
+    script = """
+times = {}
+def read(name):
+    fd = os.open(f"/dev/{name}", os.O_RDONLY | os.O_DIRECT)
+    os.preadv(fd, [block(b"x", 200 * 1024)], 0)
+    times[name] = time.monotonic() - 100
+time.sleep(101 - time.monotonic())
+threads = [threading.Thread(target=read, args=[name]) for name in ("sdb", "sdc")]
+[thread.start() for thread in threads], [thread.join() for thread in threads]
+report(times["sdb"], times["sdc"])
+"""
+    disks = {name: {"device": f"/dev/sd{name}", "bandwidth": "204.8kBps"} for name in "bc"}
+    run = simclock.run(with_disks(script, kind, [change("1.5s", "b", bandwidth="20.48kBps")], disks))
+    assert reported(run) == approx([6.5, 2], abs=0.05)
+
+
+@BOTH_KINDS
+def test_each_disk_has_rows_of_usage_that_add_up_to_the_guests(simclock, kind):
+    script = """
+if is_first_boot():
+    save("/dev/sdb", b"x" * MB), time.sleep(9)
+save("/dev/sdb", b"y" * 2 * MB), save("/wal/f", b"x" * MB), time.sleep(1)
+"""
+    run = simclock.run(with_disks(script, kind, [KILL]))
+    rows = run.trace(format="disks")
+    written = {name: sum(row["disk_written_bytes"] for row in rows if row["disk"] == name) for name in ("/", *DISKS)}
+    assert written["raw"] == 3 * MB and MB <= written["wal"] < 1.2 * MB and 0 < written["/"] < MB
+    assert sum(written.values()) == sum(row["disk_written_bytes"] for row in run.trace(format="usage"))
+    run.verify()
+
+
+@BOTH_KINDS
+def test_results_have_a_disk_in_the_working_folder_and_one_that_is_a_volume(simclock, kind):
+    disks = {"near": {"at": "/home/guest/near"}, "far": {"at": "/far"}}
+    script = 'save("near/f", b"near"), save("/far/f", b"far")'
+    run = simclock.run(with_disks(script, kind, disks=disks, mounts={"/far": {"volume": "far"}}))
+    left = {str(path.relative_to(run.dir)): path.read_text() for path in run.dir.rglob("f")}
+    assert left == {"guests/a/files/near/f": "near", "guests/a/files/simclock-volume.far/f": "far"}
+
+
+FAULTS = [
+    {"latency": "9ms"},
+    {"iops": 10},
+    {"bandwidth": "1MBps"},
+    {"like": "hdd"},
+    {"fsync": "9ms"},
+    {"errors": "1%"},
+    {"stalls": {"every": "1s", "for": "1ms"}},
+]
+
+
+@BOTH_KINDS
+def test_a_fault_that_meets_no_request_is_reported(simclock, kind):
+    script = """
+raw = os.open("/dev/sdb", os.O_RDWR | os.O_DIRECT)
+for step in range(100):
+    outcome(os.pwrite, raw, block(b"x"), 0), outcome(os.fsync, raw), time.sleep(0.1)
+"""
+    events = [
+        {**change(f"{second}s", disk, **fault), "for": "500ms"}
+        for second, fault in enumerate(FAULTS, 1)
+        for disk in ("idle", "raw")
+    ]
+    mending = change("9s", "idle", latency="1us")
+    run = simclock.run(with_disks(script, kind, [*events, mending], {"raw": RAW, "idle": {"device": "/dev/sdc"}}))
+    assert run.summary["missed_events"] == len(FAULTS) == len(run.warnings)
+    assert all("did nothing: the fault met no request to the disk 'idle' of a" in each for each in run.warnings)
+    run.verify()
+
+
+@BOTH_KINDS
+def test_a_slow_flush_is_not_met_by_reads(simclock, kind):
+    script = """
+raw = os.open("/dev/sdb", os.O_RDONLY | os.O_DIRECT)
+time.sleep(2), os.preadv(raw, [block(b"x")], 0)
+"""
+    run = simclock.run(with_disks(script, kind, [change("1s", "raw", fsync="1s")]))
+    assert run.summary["missed_events"] == 1
+
+
+@pytest.mark.parametrize("megabytes, missed", [(1, 1), (3, 0)])
+def test_a_smaller_disk_that_never_fills_is_reported(simclock, megabytes, missed):
+    script = f'time.sleep(2), outcome(save, "/wal/f", bytes({megabytes} * MB))'
+    run = simclock.run(with_disks(script, events=[change("1s", "wal", size="2MiB")]))
+    assert run.summary["missed_events"] == missed == sum("ran out of room" in each for each in run.warnings)
+
+
+BUSY = """
+import hashlib
+raw, log = os.open("/dev/sdb", os.O_RDWR | os.O_DIRECT), os.open("/wal/log", os.O_RDWR | os.O_CREAT | os.O_APPEND)
+seen = block(b"?", 16 * 4096)
+for step in range(120):
+    outcome(os.pwrite, raw, block(random.randbytes(1)), random.randrange(16) * 4096)
+    outcome(os.write, log, b"x" * 100), outcome(os.preadv, raw, [seen], 0)
+    if step % 5 == 0:
+        outcome(os.fsync, raw), outcome(os.fsync, log)
+    report(time.monotonic(), hashlib.md5(seen).hexdigest(), os.fstat(log).st_size), time.sleep(0.02)
+"""
+
+
+def busy(kind):
+    stalls = {"every": "50ms..90ms", "for": "5ms"}
+    disks = {"wal": {**DISKS["wal"], "stalls": stalls}, "raw": {**RAW, "like": "hdd", "crash": "torn"}}
+    events = [
+        {**change("1s", "raw", errors="20%", stalls=stalls), "for": "3s"},
+        {"at": "2.2s", "kill": "a", "for": "1s"},
+    ]
+    return with_disks(BUSY, kind, events, disks)
+
+
+@BOTH_KINDS
+def test_disks_outlast_a_lost_host(simclock, kind):
+    scenario = busy(kind)
+    scenario["guests"]["b"] = {**scenario["guests"]["a"], "count": 3, "kind": "process"}
+    plain = simclock.run(scenario)
+    simclock.check_crash_changes_nothing(scenario, plain)
+
+
+@BOTH_KINDS
+def test_disks_outlast_a_saved_state(simclock, kind):
+    plain = simclock.run(busy(kind))
+    simclock.run(busy(kind), until="2s", save="state")
+    again = simclock.run(busy(kind), **{"from": "state"})
+    assert again.digest == plain.digest and again.trace(format="disks")[-20:] == plain.trace(format="disks")[-20:]
+
+
+@pytest.mark.parametrize(
+    "disks, event, message",
+    [
+        ({"d": {}}, None, "at, device"),
+        ({"d": {"at": "/"}}, None, "the guest's own disk"),
+        ({"d": {"at": "/a"}, "e": {"at": "/a/"}}, None, "two disks are at /a"),
+        ({"d": RAW, "e": RAW}, None, "two disks are /dev/sdb"),
+        ({"d": {"device": "/dev/null"}}, None, "has /dev/null already"),
+        ({"d": {"device": "sdb"}}, None, "not a name directly in /dev"),
+        ({"d": {**RAW, "size": "5TiB"}}, None, "at most 4TiB"),
+        ({"d": {**RAW, "like": "sdd"}}, None, "did you mean"),
+        ({"d": {**RAW, "stalls": {"every": "1s", "for": "1s"}}}, None, "at most 99%"),
+        ({"d": RAW}, change("1s", "e", iops=1), "unknown disk 'e'"),
+        ({"d": RAW}, change("1s", "d", size="1GB"), "a raw device"),
+        ({"d": RAW}, change("1s", "d", cache="1GB"), "cannot change during a run"),
+    ],
+)
+def test_bad_disks_are_refused(simclock, disks, event, message):
+    scenario = with_disks("", disks=disks, events=[event] if event else [])
+    assert message in simclock("check", simclock.scenario_file(scenario), status=2).stderr
