@@ -129,7 +129,6 @@ scenario::Guest what_init_needs(const scenario::Guest& guest) {
           .disks = guest.disks};
 }
 
-// A VM that goes on from a saved state is run again from its boot, so the events of this run are all that count.
 bool may_lose_power(const scenario::Guest& guest) {
   return std::ranges::count(guest.events, scenario::GuestEvent::Kind::kKill, &scenario::GuestEvent::kind) > 0;
 }

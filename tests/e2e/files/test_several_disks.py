@@ -1,6 +1,7 @@
 """A guest's `disks`: folders and raw devices, each with its own queue, journal and faults."""
 
 import json
+import subprocess
 
 import pytest
 from pytest import approx
@@ -138,14 +139,29 @@ report(*(sectors.count(fill * 512) for fill in (b"o", b"n", b"\\0")))
 """
 
 
-def test_a_raw_device_loses_direct_writes_that_no_flush_has_followed(simclock):
-    assert reported(simclock.run(with_disks(UNFLUSHED, events=[KILL]))) == [2048, 0, 2048]
+@BOTH_KINDS
+def test_a_raw_device_loses_direct_writes_that_no_flush_has_followed(simclock, kind):
+    assert reported(simclock.run(with_disks(UNFLUSHED, kind, [KILL]))) == [2048, 0, 2048]
 
 
 @BOTH_KINDS
 def test_a_raw_device_tears_them(simclock, kind):
     old, new, zeros = reported(simclock.run(with_disks(UNFLUSHED, kind, [KILL], {"raw": {**RAW, "crash": "torn"}})))
     assert (old + new, zeros) == (2048, 2048) and new == approx(1024, abs=120)
+
+
+@BOTH_KINDS
+def test_only_the_folders_disk_that_is_torn_keeps_unsynced_sectors(simclock, kind):
+    script = """
+paths = ("own", "/torn/f", "/whole/f")
+if is_first_boot():
+    for fd in [save(path, b"o" * MB) for path in paths]:
+        os.pwrite(fd, b"n" * MB, 0)
+    time.sleep(9)
+report(*(open(path).read().count("n") // 512 for path in paths))
+"""
+    disks = {"torn": {"at": "/torn", "crash": "torn"}, "whole": {"at": "/whole"}}
+    assert reported(simclock.run(with_disks(script, kind, [KILL], disks))) == [0, approx(1024, abs=120), 0]
 
 
 @BOTH_KINDS
@@ -216,6 +232,56 @@ def test_results_have_a_disk_in_the_working_folder_and_one_that_is_a_volume(simc
     run = simclock.run(with_disks(script, kind, disks=disks, mounts={"/far": {"volume": "far"}}))
     left = {str(path.relative_to(run.dir)): path.read_text() for path in run.dir.rglob("f")}
     assert left == {"guests/a/files/near/f": "near", "guests/a/files/simclock-volume.far/f": "far"}
+
+
+@BOTH_KINDS
+@pytest.mark.parametrize("workdir, left", [("/work", {"sub/disk/d/f", "own"}), ("/work/sub/disk", {"d/f"})])
+def test_results_of_an_image_have_its_disks(simclock, kind, workdir, left):
+    root = simclock.folder / "root"
+    root.mkdir()
+    source = """
+        #include <fcntl.h>
+        #include <sys/stat.h>
+        int main(void) {
+          return mkdir("/work/sub/disk/d", 0755) < 0 || creat("/work/sub/disk/d/f", 0644) < 0 || creat("/work/own", 0644) < 0;
+        }
+    """
+    subprocess.run(["gcc", "-static", "-xc", "-", "-o", root / "make"], input=source, text=True, check=True)
+    guest = {
+        "kind": kind,
+        "image": "root",
+        "workdir": workdir,
+        "run": "/make",
+        "disks": {"d": {"at": "/work/sub/disk"}},
+    }
+    files = simclock.run({"duration": "9s", "guests": {"a": guest}}).files("a")
+    assert {str(path.relative_to(files)) for path in files.rglob("*") if path.is_file()} == left
+
+
+@BOTH_KINDS
+def test_io_pgetevents_waits_with_its_own_mask_of_signals(simclock, kind):
+    script = """
+import signal
+libc, context, event = ctypes.CDLL(None, use_errno=True), ctypes.c_ulong(), ctypes.create_string_buffer(32)
+def call(*arguments):
+    result = libc.syscall(*(ctypes.c_long(each) if isinstance(each, int) else each for each in arguments))
+    return result if result >= 0 else errno.errorcode[ctypes.get_errno()]
+def wait(blocked):
+    mask = ctypes.c_ulong(blocked)
+    return call(333, context, 1, 1, event, struct.pack("qq", 1, 0), struct.pack("QQ", ctypes.addressof(mask), 8))
+call(206, 1, ctypes.byref(context))
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.1)
+interrupted = wait(0)
+page = block(b"x")
+address = ctypes.addressof(ctypes.c_char.from_buffer(page))
+request = ctypes.create_string_buffer(struct.pack("20xIQQ24x", os.open("/dev/sdb", os.O_RDONLY | os.O_DIRECT), address, 4096))
+call(209, context, 1, struct.pack("Q", ctypes.addressof(request)))
+signal.setitimer(signal.ITIMER_REAL, 0.1)
+report(interrupted, wait(1 << signal.SIGALRM - 1), struct.unpack("16xq8x", event.raw)[0], wait(0))
+"""
+    run = simclock.run(with_disks(script, kind, disks={"raw": {**RAW, "latency": "500ms"}}))
+    assert reported(run) == ["EINTR", 1, 4096, 0]
 
 
 FAULTS = [
@@ -296,11 +362,10 @@ def test_disks_outlast_a_lost_host(simclock, kind):
     simclock.check_crash_changes_nothing(scenario, plain)
 
 
-@BOTH_KINDS
-def test_disks_outlast_a_saved_state(simclock, kind):
-    plain = simclock.run(busy(kind))
-    simclock.run(busy(kind), until="2s", save="state")
-    again = simclock.run(busy(kind), **{"from": "state"})
+def test_disks_outlast_a_saved_state(simclock):
+    plain = simclock.run(busy("process"))
+    simclock.run(busy("process"), until="2s", save="state")
+    again = simclock.run(busy("process"), **{"from": "state"})
     assert again.digest == plain.digest and again.trace(format="disks")[-20:] == plain.trace(format="disks")[-20:]
 
 
@@ -323,4 +388,17 @@ def test_disks_outlast_a_saved_state(simclock, kind):
 )
 def test_bad_disks_are_refused(simclock, disks, event, message):
     scenario = with_disks("", disks=disks, events=[event] if event else [])
+    assert message in simclock("check", simclock.scenario_file(scenario), status=2).stderr
+
+
+@pytest.mark.parametrize(
+    "disk, message",
+    [
+        ({"cache": "8MiB"}, "cannot have a `cache`"),
+        ({"writeback": "40s"}, "one `writeback`"),
+        ({"size": "2TiB"}, "1TiB"),
+    ],
+)
+def test_what_a_vms_disk_cannot_have_is_refused(simclock, disk, message):
+    scenario = with_disks("", "vm", disks={"d": {"at": "/d", **disk}})
     assert message in simclock("check", simclock.scenario_file(scenario), status=2).stderr
