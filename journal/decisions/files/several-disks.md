@@ -42,5 +42,5 @@ Rows of usage could tell this afterwards, but only to 100 ms. So the guest notes
 An event that mends a disk needs no request, and a slow flush is not met by reads.
 
 ## Checks
-`test_disk_models.py` runs fio in both kinds of guest against arithmetic, and all figures agree within 4%. `test_several_disks.py` puts about 60 questions to a raw device in each kind, with equal answers.
+`test_disk_models.py` runs fio in both kinds of guest against arithmetic, and all figures agree within 4%. `test_several_disks.py` puts about 50 questions to a raw device in each kind, with equal answers.
 Four OSDs of Ceph ran on raw devices of 4 TB with torn writes. One was lost for good and another lost power and came back, and every object was read back.
