@@ -159,6 +159,7 @@ This page is written by tools/index-journal.
 
 ## decisions/verdict
 
+- [A verdict rests on declared reporters](decisions/verdict/declared-reporters.md)
 - [Verdicts and their inputs](decisions/verdict/verdicts-and-their-inputs.md)
 - [Verdicts from evidence](decisions/verdict/verdicts-from-evidence.md)
 - [Verdicts, drawn events and shrinking](decisions/verdict/verdicts.md)
@@ -225,6 +226,7 @@ This page is written by tools/index-journal.
 - [A container's restart kept additions to /etc/hosts](bugs/cluster/bug-a-restart-kept-additions-to-hosts.md)
 - [A restarted coordinator drained itself for ever](bugs/cluster/bug-a-restarted-coordinator-drained-itself-for-ever.md)
 - [A `resume` lost to the coordinator that it had stopped](bugs/cluster/bug-a-resume-lost-to-the-coordinator-that-it-stopped.md)
+- [A `resume` was outbid by the recovery that it had caused](bugs/cluster/bug-a-resume-was-outbid-by-a-recovery.md)
 - [A detached run that did not fit tried for minutes, and said only `recovering`](bugs/cluster/bug-a-run-waited-for-room-in-silence.md)
 - [A whole `collect` kept the failure of an earlier one](bugs/cluster/bug-a-second-collect-kept-a-false-loss.md)
 - [After two replays in a row, a run could stand still for ever](bugs/cluster/bug-a-second-stand-in-held-back-its-clocks.md)
@@ -259,6 +261,7 @@ This page is written by tools/index-journal.
 - [Cheap checkpoints blinded the balancer](bugs/cluster/bug-cheap-checkpoints-blinded-the-balancer.md)
 - [A checkpoint took the room that guests' files needed](bugs/cluster/bug-checkpoint-takes-the-room-of-files.md)
 - [`collect` called a detached run that had failed "interrupted"](bugs/cluster/bug-collect-called-a-failed-run-interrupted.md)
+- [`collect` called saved what one clerk proved](bugs/cluster/bug-collect-called-saved-what-one-clerk-proved.md)
 - [`collect` counted copies that had rotted](bugs/cluster/bug-collect-counted-rotten-copies.md)
 - [`collect` called records gone that lay on hosts with another key](bugs/cluster/bug-collect-did-not-name-refusing-hosts.md)
 - [A `collect` that failed midway left a guest with part of its files](bugs/cluster/bug-collect-leaves-half-the-files.md)
@@ -349,6 +352,7 @@ This page is written by tools/index-journal.
 - [One host whose workers always stalled held the run for ever longer](bugs/cluster/bug-stalling-host-held-the-run.md)
 - [Stop called a running run not running](bugs/cluster/bug-stop-called-a-running-run-not-running.md)
 - [Stop waited for a run that had been resumed](bugs/cluster/bug-stop-waited-for-the-next-term.md)
+- [The seeded schedules misjudged three things](bugs/cluster/bug-the-storm-misjudged-three-things.md)
 - [With `copies: 3`, three voters saved on two disks after a cut](bugs/cluster/bug-three-voters-saved-on-two.md)
 - [Tight disks cost more speed and checkpoints than they needed](bugs/cluster/bug-tight-disks-cost-speed-and-checkpoints.md)
 - [The summary claimed two copies too soon](bugs/cluster/bug-two-copies-were-claimed-too-soon.md)
@@ -735,6 +739,7 @@ This page is written by tools/index-journal.
 
 ## bugs/scenario
 
+- [A key deep in an archive on a host reached the guests](bugs/scenario/bug-a-key-deep-in-a-hosts-archive-passed.md)
 - [A key deep in an image's archive reached the guests](bugs/scenario/bug-a-key-deep-in-an-images-archive-passed.md)
 - [A later pick seemed to change a state's past](bugs/scenario/bug-a-later-pick-changed-a-states-past.md)
 - [A name moved to an address that its guest did not have](bugs/scenario/bug-a-name-moved-without-its-guest.md)

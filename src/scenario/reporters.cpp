@@ -41,9 +41,7 @@ std::vector<bool> marks_of(const std::vector<GuestId>& named, size_t guests) {
 }  // namespace
 
 Cast cast_of(const Check& check, const std::vector<Metric>& metrics, const std::vector<Guest>& guests) {
-  const std::vector<GuestId>& read = guests_read_by(check, metrics);
-  const std::vector<GuestId>& named = check.from.empty() ? read : check.from;
-  const std::vector<bool> is_read = marks_of(read, guests.size());
+  const std::vector<GuestId>& named = check.from.empty() ? guests_read_by(check, metrics) : check.from;
   const std::vector<bool> is_rested_on = marks_of(named, guests.size());
   Cast cast;
   for (GuestId id = 0; id < guests.size(); ++id) {
@@ -52,8 +50,7 @@ Cast cast_of(const Check& check, const std::vector<Metric>& metrics, const std::
       if (is_rested_on[id] && reports(process, guests[id], !named.empty())) {
         cast.reporters.push_back({id, place});
       }
-      if ((is_rested_on[id] || is_read[id]) && process.role == Process::Role::kRun &&
-          process.expect.kind == Expectation::Kind::kRunning) {
+      if (process.role == Process::Role::kRun && process.expect.kind == Expectation::Kind::kRunning) {
         cast.servers.push_back({id, place});
       }
     }

@@ -16,7 +16,7 @@ The rules guessed from how other guests had ended. So a finished set-up vouched 
 
 ## The rule
 Each process first gets a part: client, server or helper. A client must have reported or have run to its end, and what is not listed as such an end fails. Only a peer can stand in for it.
-[The manual](../../../docs/studies.md#whom-a-check-must-hear) has the tables.
+0.14.0 replaced this rule by [declared reporters](declared-reporters.md).
 
 A queue's worker answers nobody, so without `from` a guest that a client starts `after` is a server too. With `from` it is not, since a reader may start after a writer that the check names.
 

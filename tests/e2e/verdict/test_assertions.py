@@ -159,6 +159,7 @@ int main(int count, char** words) {
   const char *library = "/usr/lib/libvoidstar.so", *file = getenv("ANTITHESIS_SDK_LOCAL_OUTPUT");
   if (access(library, F_OK) == 0) {
     void* handle = dlopen(library, RTLD_NOW);
+    ((void (*)(unsigned*))dlsym(handle, "__sanitizer_cov_trace_pc_guard_internal"))(0);
     ((void (*)(const char*, size_t))dlsym(handle, "fuzz_json_data"))(words[1], strlen(words[1]));
     ((void (*)(void))dlsym(handle, "fuzz_flush"))();
   } else if (file) {

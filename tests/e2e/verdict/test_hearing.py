@@ -185,7 +185,7 @@ SERVERS = {
 def test_a_server_must_have_started_and_not_be_left_failed(simclock, kind, life):
     script, keys, events, fault = SERVERS[life]
     guests = {"db": SERVER, "c": shell(script, expect="running", kind=kind, **keys), "client": shell("true")}
-    found = finding(simclock, checked(guests, *events))
+    found = finding(simclock, checked(guests, *events, **{"from": "client"}))
     assert found.startswith(f"inconclusive: the server sh on c {fault}" if fault else "passed")
 
 
