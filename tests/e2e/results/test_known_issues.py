@@ -1,4 +1,4 @@
-"""Each expected failure has its line in the README's known issues, and each line has an expected failure."""
+"""Each expected failure has its row in docs/known-issues.md, and each row with a dagger has an expected failure."""
 
 import os
 import re
@@ -46,14 +46,8 @@ TESTS_OF = {
     "Compose": [
         "a_service_with_tty_writes_to_a_terminal",
     ],
-    "Unheard clients": [
-        "a_client_that_never_got_to_report_fails_the_check",
-        "unrelated_events_do_not_excuse_a_client_that_always_crashes",
-        "a_last_figure_hides_no_other_process",
-    ],
-    "Silent processes": ["a_silent_process_that_hides_nothing_fails_no_check"],
     "Peak use": ["the_use_of_a_link_in_a_run_that_ends_amid_an_interval"],
-    "A VM": ["a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck"],
+    "A stuck VM": ["a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck"],
     "Heavy damage": [
         "a_last_log_is_collected_however_much_of_it_is_damaged",
         "a_run_that_does_not_repeat_goes_on_however_much_is_damaged",
@@ -70,9 +64,9 @@ TESTS_OF = {
 }
 
 
-def test_the_readme_lists_just_these_issues():
-    section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
-    assert re.findall(r"^- (?:\*\*(.*?)\.?\*\*)?", section, re.MULTILINE) == list(TESTS_OF)
+def test_the_page_marks_just_these_issues():
+    page = (ROOT / "docs/known-issues.md").read_text()
+    assert sorted(re.findall(r"^\| \*\*(.*?)\*\* †", page, re.MULTILINE)) == sorted(TESTS_OF)
 
 
 def test_just_their_tests_are_expected_to_fail():
