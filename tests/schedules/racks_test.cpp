@@ -177,6 +177,34 @@ TEST(Racks, AStrangerAtAnAddressThatWasSilentGetsNoneFromItsLine) {
   });
 }
 
+TEST(Racks, ANewRunThatGoesOnFromAnotherKeepsThoseOfTheHostsThatAnswer) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    put_in_racks(schedule, "abc");
+    Machine& desk = schedule.run().machine;
+    await_saving(schedule, 3);
+    end_commands(schedule);
+    schedule.wipe(2);
+    schedule.heal();
+    schedule.audit.follows_hosts = false;
+    std::string racks;
+    schedule.on_order = [&](const Order& order) {
+      const auto* commit = std::get_if<Commit>(&order.body);
+      for (const ListedHost& host :
+           commit != nullptr && racks.empty() ? commit->ledger.charter.hosts : HostList{}.hosts) {
+        racks += host.rack().empty() ? "?" : host.rack();
+      }
+    };
+    schedule.start_command(&desk, [](Invocation invocation) {
+      invocation.cluster_file.clear();
+      return resume_run(invocation, {.as_new_run = true});
+    });
+    schedule.run_until([&] { return !racks.empty(); }, 1min);
+    EXPECT_EQ(racks, "ab?");
+    schedule.on_order = [](const Order&) {};
+  });
+}
+
 TEST(Racks, AttachPassesOnThatOfAHostWithANewAddressAndOnlyChecksTheRest) {
   for_each_seed(4, [](uint64_t seed) {
     Schedule schedule(3, 3);

@@ -37,6 +37,20 @@ def test_a_detached_run_that_they_had_stopped_opens_whole(simclock, make_rig, re
     run.verify()
 
 
+@pytest.mark.parametrize("release", [OF_0_12_0, OF_0_13_0])
+def test_the_sealed_ledgers_in_their_logs_open_without_any_vote(simclock, make_rig, release):
+    """A seal hashes the hosts, as that release stored them."""
+    rig, before = upgraded(make_rig, release)
+    for host in rig.hosts:
+        rig.kill_agent(host)
+        for name in "vote", "ledger":
+            (rig.data(host) / "runs" / before["run"] / name).unlink()
+        rig.start_agent(host)
+    run = rig.collect(simclock.fresh_path("results"), run=before["run"]).wait(status=None)
+    for key in ["digest", "saved_until_ns", "packets"]:
+        assert run.summary[key] == before[key], key
+
+
 @pytest.mark.parametrize("release", [OF_0_9_0, OF_0_10_0, OF_0_11_0, OF_0_12_0, OF_0_13_0])
 def test_attach_advises_no_resume_and_sigterm_waits_for_none(simclock, make_rig, release):
     rig, before = upgraded(make_rig, release)
