@@ -28,6 +28,7 @@ void BoardDisks::change(Instant at, const scenario::GuestSettings* settings) {
   for (size_t number = 0; number < disks_.size(); ++number) {
     Disk& disk = disks_[number];
     if (devices::Retiming retiming = disk.queue.change(at, settings_of(number, settings)); retiming.moves_any()) {
+      meet(number, devices::DiskFaultWatch::kTransfer);
       disk.statistics.follow(at, retiming);
       store_.faults(number).follow(retiming);
       disk.untold_retimings.push_back(std::move(retiming));

@@ -85,6 +85,15 @@ def test_a_raw_device_answers_as_linuxs_does(simclock, vm_kernel):
 
 
 @BOTH_KINDS
+def test_a_raw_device_takes_mappings_and_rings(simclock, kind):
+    job = "--filename=/dev/sdb --rw=randwrite --size=1M --verify=crc32c --invalidate=0 --thread --stonewall"
+    engines = "--name=a --ioengine=mmap --name=b --ioengine=io_uring --direct=1 --iodepth=8 --name=c --ioengine=psync"
+    guest = {"kind": kind, "cpu": "free", "run": f"fio --output-format=json {job} {engines}", "disks": DISKS}
+    jobs = reported(simclock.run({"duration": "60s", "guests": {"a": guest}}))["jobs"]
+    assert [(job["error"], job["read"]["io_bytes"]) for job in jobs] == [(0, MB)] * 3
+
+
+@BOTH_KINDS
 def test_a_disks_folder_is_a_file_system_of_its_own(simclock, kind):
     script = """
 save("own")
@@ -208,6 +217,7 @@ report(times["sdb"], times["sdc"])
     disks = {name: {"device": f"/dev/sd{name}", "bandwidth": "204.8kBps"} for name in "bc"}
     run = simclock.run(with_disks(script, kind, [change("1.5s", "b", bandwidth="20.48kBps")], disks))
     assert reported(run) == approx([6.5, 2], abs=0.05)
+    assert run.summary["missed_events"] == 0
 
 
 @BOTH_KINDS

@@ -133,8 +133,9 @@ TEST(Segment, AnyChangedBitOrLengthIsFound) {
 
 TEST(Segment, ALaterFormatIsNamed) {
   Bytes file = record(make_story("", 10)).front().segment.file;
-  file[offsetof(SegmentHeader, version)] = 10;
-  EXPECT_THAT([&] { check_segment(file); }, ThrowsMessage<DamagedRecords>(HasSubstr("format 10")));
+  file[offsetof(SegmentHeader, version)] = kSegmentVersion + 1;
+  EXPECT_THAT([&] { check_segment(file); },
+              ThrowsMessage<DamagedRecords>(HasSubstr("format " + std::to_string(kSegmentVersion + 1))));
 }
 
 }  // namespace

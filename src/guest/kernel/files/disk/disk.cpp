@@ -119,6 +119,7 @@ void Disk::change(const scenario::Disk& settings) {
   if (!retiming.moves_any()) {
     return;
   }
+  faults_.meet(number_, devices::DiskFaultWatch::kTransfer);
   reads_.follow(retiming);
   writes_.follow(retiming);
   journal_writes_.follow(retiming);
