@@ -1,5 +1,6 @@
 """A guest's `disks`: folders and raw devices, each with its own queue, journal and faults."""
 
+import csv
 import json
 import subprocess
 
@@ -85,12 +86,25 @@ def test_a_raw_device_answers_as_linuxs_does(simclock, vm_kernel):
 
 
 @BOTH_KINDS
-def test_a_raw_device_takes_mappings_and_rings(simclock, kind):
+def test_a_raw_device_takes_rings_and_cached_writes(simclock, kind):
     job = "--filename=/dev/sdb --rw=randwrite --size=1M --verify=crc32c --invalidate=0 --thread --stonewall"
-    engines = "--name=a --ioengine=mmap --name=b --ioengine=io_uring --direct=1 --iodepth=8 --name=c --ioengine=psync"
+    engines = "--name=a --ioengine=psync --name=b --ioengine=io_uring --direct=1 --iodepth=8"
     guest = {"kind": kind, "cpu": "free", "run": f"fio --output-format=json {job} {engines}", "disks": DISKS}
     jobs = reported(simclock.run({"duration": "60s", "guests": {"a": guest}}))["jobs"]
-    assert [(job["error"], job["read"]["io_bytes"]) for job in jobs] == [(0, MB)] * 3
+    assert [(job["error"], job["read"]["io_bytes"]) for job in jobs] == [(0, MB)] * 2
+
+
+@BOTH_KINDS
+def test_a_raw_device_can_be_mapped(simclock, kind):
+    script = """
+fd = os.open("/dev/sdb", os.O_RDWR | os.O_DIRECT)
+view = mmap.mmap(fd, 8192)
+if is_first_boot():
+    view[:] = b"x" * 8192
+    view.flush(), view.madvise(mmap.MADV_REMOVE, 0, 4096), os.fsync(fd), time.sleep(9)
+report(timed(os.preadv, fd, [block(b"?")], 0) > 80e-6, view[0], view[4096])
+"""
+    assert reported(simclock.run(with_disks(script, kind, [KILL]))) == [True, 0, ord("x")]
 
 
 @BOTH_KINDS
@@ -377,6 +391,51 @@ def test_disks_outlast_a_saved_state(simclock):
     simclock.run(busy("process"), until="2s", save="state")
     again = simclock.run(busy("process"), **{"from": "state"})
     assert again.digest == plain.digest and again.trace(format="disks")[-20:] == plain.trace(format="disks")[-20:]
+
+
+def test_runs_of_a_study_that_share_their_past_draw_the_disks_faults_as_they_would_alone(simclock):
+    study = simclock.run(busy("process"), vary="fault_seed=1..3", cores=4096)
+    digests = [row["digest"] for row in csv.DictReader((study.dir / "runs.csv").open())]
+    assert digests == [simclock.run(busy("process"), set=f"fault_seed={seed}").digest for seed in (1, 2, 3)]
+    assert len(set(digests)) == 3
+
+
+DRAWN_WORK = """
+raw = [os.open("/dev/sdb", os.O_RDWR | flags) for flags in (0, os.O_DIRECT, os.O_DIRECT | os.O_DSYNC)]
+report("found", [os.pread(raw[0], 512, at * 512).decode().strip("\\0")[:8] for at in range(64)])
+while True:
+    first, count, way = random.randrange(56), random.randint(1, 8), random.randrange(5)
+    mark = "" if way == 3 else f"{random.getrandbits(32):08x}"
+    if way == 4:
+        os.fdatasync(random.choice(raw)), report("flushed")
+        continue
+    report("writing", first, count, mark)
+    if way == 3:
+        fcntl.ioctl(raw[1], BLKZEROOUT, struct.pack("QQ", first * 512, count * 512))
+    else:
+        data = mmap.mmap(-1, count * 512)
+        data.write(mark.encode() * 64 * count), os.pwrite(raw[way], data, first * 512)
+    if way == 2:
+        report("saved", first, count)
+    time.sleep(0.002)
+"""
+
+
+@BOTH_KINDS
+@pytest.mark.parametrize("crash", ["ext4", "torn"])
+def test_drawn_writes_to_a_raw_device_survive_once_they_are_confirmed(simclock, kind, crash):
+    kills = [{"at": f"{second}.2s..{second}.4s", "kill": "a", "for": "100ms"} for second in range(6)]
+    disks = {"raw": {**RAW, "crash": crash, "fsync": "2ms"}}
+    run = simclock.run({**with_disks(DRAWN_WORK, kind, kills, disks, expect="any"), "duration": "6s"})
+    allowed, boots = [[""] for _ in range(64)], 0
+    for what, *rest in map(json.loads, run.stdout("a").splitlines()):
+        if what == "found":
+            assert [sector for sector, mark in enumerate(rest[0]) if mark not in allowed[sector]] == []
+            allowed, boots = [[mark] for mark in rest[0]], boots + 1
+            continue
+        for sector in range(rest[0], rest[0] + rest[1]) if rest else range(64):
+            allowed[sector] = allowed[sector] + [rest[2]] if what == "writing" else allowed[sector][-1:]
+    assert boots == 7
 
 
 @pytest.mark.parametrize(

@@ -361,6 +361,10 @@ Status RegularFile::fill_with_zeros(uint64_t offset, uint64_t length, UndoLog::K
   }
   const uint64_t start = std::min(offset, size());
   const uint64_t end = std::min(offset + length, size());
+  if (type() == S_IFBLK) {
+    zero_directly(start, end - start);  // It can have no holes.
+    return {};
+  }
   before_cached_change(offset, length);
   before_change(start, end);
   discard(offset, length);
