@@ -14,7 +14,7 @@ namespace simclock::events {
 using scenario::CueId;
 using scenario::PickId;
 
-// What news is about: each of the scenario's signs, and after those each of its picks.
+// What news is about: each of the scenario's signs, after those each of its picks, and last those of Presence.
 using Topic = uint32_t;
 
 // News on one topic. Of two, the greater wins, so that anyone may pass them on, in any order. Zeros stand for none.

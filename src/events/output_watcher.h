@@ -40,6 +40,7 @@ class OutputWatcher {
   [[nodiscard]] bool watches(GuestId guest) const { return watches_of_.contains(guest); }
   void read(GuestId guest, Instant at, bool is_error_stream, ByteView text, WatchedOutput& so_far) const;
   void read_note(GuestId guest, Instant at, std::string_view note, WatchedOutput& so_far) const;
+  void post(Topic topic, Sighting sighting, WatchedOutput& so_far) const;
 
  private:
   struct Watch {
@@ -51,7 +52,6 @@ class OutputWatcher {
   void read_line(GuestId guest, Instant at, const std::string& line, WatchedOutput& so_far) const;
   // The first pick that a line of this instant counts for, or the sign if the guest has yet to give it.
   [[nodiscard]] std::optional<Topic> topic_of(const Watch& watch, Instant at, const WatchedOutput& so_far) const;
-  void post(Topic topic, Sighting sighting, WatchedOutput& so_far) const;
 
   const scenario::Scenario& scenario_;
   const Decisions& decisions_;

@@ -22,6 +22,7 @@ namespace simclock::guest {
 
 // CLOCK_MONOTONIC at the start of the run. A VM boots before that, on time that nobody else sees.
 inline constexpr Duration kUptimeAtStart = 100s;
+inline constexpr char kWarningOfClocks[] = "setting the clock is not supported; use clock.offset and clock.drift";
 // What a guest's NIC holds during a pause.
 inline constexpr size_t kReceiveRingPackets = 1024;
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -13,6 +15,9 @@
 
 namespace simclock::guest {
 
+// A class of DNS that is for private use. A question in it also finds a service that has stopped, as the carrier must.
+inline constexpr uint16_t kClassOfAllGuests = 0xff00;
+
 // Every name and address that the guests have, at any time. A VM's init has one too.
 class NameBook {
  public:
@@ -20,8 +25,11 @@ class NameBook {
     std::vector<std::string> names;      // Its own comes first.
     std::vector<Ipv4Address> addresses;  // As does the one that it begins with.
     scenario::ScopedNames scoped;
-    SIMCLOCK_FIELDS(names, addresses, scoped)
+    bool is_service = false;  // Of a Compose project.
+    SIMCLOCK_FIELDS(names, addresses, scoped, is_service)
   };
+  // Whether a guest's names resolve just now.
+  using IsListed = std::function<bool(GuestId)>;
 
   explicit NameBook(std::vector<Entry> entries) : entries_(std::move(entries)) {
     for (GuestId guest = 0; guest < entries_.size(); ++guest) {
@@ -47,17 +55,19 @@ class NameBook {
 
   // In any case, as host names are. Guests may share an alias, and then come in order. As in Docker, the asker's links
   // come first, and then the first of its networks that has the name. A guest on no network knows the names of all.
-  [[nodiscard]] std::span<const GuestId> find(std::string_view name, GuestId asker) const {
+  // A link or network is passed over if none of its guests of that name is listed.
+  [[nodiscard]] std::span<const GuestId> find(
+      std::string_view name, GuestId asker, const IsListed& is_listed = [](GuestId) { return true; }) const {
     const std::string folded = lower_case(name);
     const scenario::ScopedNames& own = entries_[asker].scoped;
     for (const auto& [link, meaning] : own.links) {
       if (const auto found = lower_case(link) == folded ? find_in(by_name_, lower_case(meaning)) : Guests{};
-          !found.empty()) {
+          std::ranges::any_of(found, is_listed)) {
         return found;
       }
     }
     for (const auto& [network, names] : own.networks) {
-      if (const auto found = find_in(by_network_.at(network), folded); !found.empty()) {
+      if (const auto found = find_in(by_network_.at(network), folded); std::ranges::any_of(found, is_listed)) {
         return found;
       }
     }

@@ -10,7 +10,8 @@ const World* the_world = nullptr;
 std::vector<NameBook::Entry> names_in(const scenario::Scenario& scenario) {
   std::vector<NameBook::Entry> entries;
   for (const scenario::Guest& guest : scenario.guests) {
-    NameBook::Entry& entry = entries.emplace_back(NameBook::Entry{{guest.name}, {guest.address}, guest.scoped_names()});
+    NameBook::Entry& entry = entries.emplace_back(
+        NameBook::Entry{{guest.name}, {guest.address}, guest.scoped_names(), guest.container.has_value()});
     std::ranges::copy(guest.aliases, std::back_inserter(entry.names));
     std::ranges::copy(guest.later_addresses, std::back_inserter(entry.addresses));
   }
@@ -23,7 +24,8 @@ World::World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> 
     : scenario_(std::move(scenario)),
       folders_(std::move(folders)),
       traced_guests_(std::move(traced_guests)),
-      names_(names_in(scenario_)) {
+      names_(names_in(scenario_)),
+      presence_(scenario_) {
   first_address_ = scenario_.guests.empty() ? 0 : scenario_.guests[0].address.value;
   for (GuestId id = 0; id < scenario_.guests.size(); ++id) {
     if (id == consecutive_ && scenario_.guests[id].address.value == first_address_ + id) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/packet.h"
+#include "events/presence.h"
 #include "guest/name_book.h"
 #include "scenario/scenario.h"
 
@@ -30,6 +31,7 @@ class World {
   [[nodiscard]] const Folders& folders() const { return folders_; }
   [[nodiscard]] std::string scratch_folder_of(GuestId guest) const;
   [[nodiscard]] const NameBook& names() const { return names_; }
+  [[nodiscard]] const events::Presence& presence() const { return presence_; }
   // The guest that has it at any time.
   [[nodiscard]] std::optional<GuestId> find(Ipv4Address address) const {
     const GuestId offset = address.value - first_address_;
@@ -45,6 +47,7 @@ class World {
   Folders folders_;
   std::vector<GuestId> traced_guests_;
   NameBook names_;
+  events::Presence presence_;
   // Every packet is looked up, and unless the user chose the addresses they just count up.
   uint32_t first_address_ = 0;
   GuestId consecutive_ = 0;

@@ -18,6 +18,8 @@ inline constexpr int64_t kMaxLinks = 10'000'000;
 inline constexpr int64_t kMaxEvents = 10'000;           // Occurrences of one.
 inline constexpr int64_t kMaxEventTargets = 5'000'000;  // Guests and links, counted each time that they are named.
 inline constexpr size_t kMaxPicks = 10'000;
+// How often Compose services may start or stop. Each has an equal share.
+inline constexpr size_t kMaxChangesOfServices = 1'000'000;
 inline constexpr size_t kMaxSigns = 3 * kMaxGuests + 10'000;
 inline constexpr size_t kMaxCuedLinkWork = 500'000;  // States of CuedLinks, times its links and tracks.
 inline constexpr size_t kMaxCuedRoutings = 256;      // Those of them that need routes of their own.

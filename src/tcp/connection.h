@@ -29,6 +29,8 @@ class Connection {
   // Answers a listener's SYN. It is ready for accept() once the state leaves kSynReceived for any but kClosed.
   // While the accept queue is full, withhold segments other than SYNs and resets.
   void accept(Instant now, const Segment& syn);
+  // The same for a SYN that a cookie has answered already. Give it the segment that brought the cookie next.
+  void accept_answered(const Segment& syn);
 
   // Without memory, the segment's data is refused.
   void on_segment(Instant now, const Segment& segment, bool has_memory = true);
@@ -45,6 +47,12 @@ class Connection {
   void resume(Instant now);
   // An ICMP error about the segment with this number. It ends a handshake, and otherwise only explains a later timeout.
   void on_unreachable(Sequence sequence, Errno error);
+  // Whether an ICMP error that quotes this number can be about this connection.
+  [[nodiscard]] bool has_in_flight(Sequence sequence) const {
+    return !is_opening() && !is_over() && sender_.outstanding().contains({sequence, sequence});
+  }
+  // The path carries no larger packets. What was sent in larger ones goes again at once.
+  void limit_packets(Instant now, uint32_t mtu);
   // In kTimeWait: whether this SYN may end the wait and go to the listener.
   [[nodiscard]] bool yields_to(const Segment& syn) const;
 

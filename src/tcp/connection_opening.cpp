@@ -25,11 +25,17 @@ void Connection::connect(Instant now) {
 }
 
 void Connection::accept(Instant now, const Segment& syn) {
+  accept_answered(syn);
+  begin_handshake(now, State::kSynReceived);
+}
+
+void Connection::accept_answered(const Segment& syn) {
   is_passive_ = true;
   ++totals_.segments_in;
   terms_.ecn = syn.has(kEce) && syn.has(kCwr);
   agree_terms(syn);
-  begin_handshake(now, State::kSynReceived);
+  state_ = State::kSynReceived;
+  opened_at_ = kNever;  // Only the echo of a timestamp can give the round trip.
 }
 
 void Connection::begin_handshake(Instant now, State state) {

@@ -35,6 +35,15 @@ void Connection::resume(Instant now) {
   }
 }
 
+void Connection::limit_packets(Instant now, uint32_t mtu) {
+  const uint32_t size = mtu - kIpHeaderBytes - kHeaderBytes - (terms_.timestamps ? kTimestampOptionBytes : 0);
+  if (size < terms_.send_size) {
+    terms_.send_size = size;
+    sender_.limit_segments(size);
+    flush(now);
+  }
+}
+
 void Connection::flush(Instant now) {
   if (state_ == State::kClosed) {
     return;

@@ -238,6 +238,19 @@ void LossRecovery::on_timeout(Instant now, bool is_repeated) {
   probe_.reset();
 }
 
+void LossRecovery::on_too_large() {
+  if (phase_ == Phase::kTimedOut) {
+    return;
+  }
+  if (!is_reducing()) {
+    flight_.window.set_threshold(flight_.window.proven_threshold());
+  }
+  undo_.reset();
+  doubts_timeout_ = false;
+  phase_ = Phase::kTimedOut;
+  episode_end_ = flight_.outstanding.end;
+}
+
 bool LossRecovery::has_copies_out() const {
   const Scoreboard& board = flight_.board;
   return board.resent() != 0 || (!board.empty() && board[board.first()].ever_resent);

@@ -38,6 +38,8 @@ class LossRecovery {
   void on_ack(Instant now, const AckReport& ack, uint32_t segment_size);
   void on_suspects_due(Instant now);
   void on_timeout(Instant now, bool is_repeated);
+  // Segments were lost for their size, so they go again under the same window.
+  void on_too_large();
 
  private:
   struct Probe {

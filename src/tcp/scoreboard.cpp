@@ -77,6 +77,31 @@ void Scoreboard::mark_sacked(Number number) {
   tally(segment, 1);
 }
 
+bool Scoreboard::cut_to(uint32_t most_bytes) {
+  Scoreboard cut;
+  cut.first_ = end();
+  for (Number number = first_; number < end(); ++number) {
+    const SentSegment& whole = at(number);
+    const uint32_t step = whole.is_sacked() ? whole.range.size() : most_bytes;
+    for (Sequence begin = whole.range.begin; begin < whole.range.end; begin = begin + step) {
+      const Sequence stop = begin + std::min(step, whole.range.end - begin);
+      cut.add(whole.sent_at, {begin, stop}, whole.ends_batch && stop == whole.range.end);
+      SentSegment& piece = cut.at(cut.end() - 1);
+      piece.ever_resent = whole.ever_resent;
+      piece.sacked_run = whole.is_sacked() ? 1 : 0;
+      cut.tally(piece, 1);
+      if (whole.lost || whole.resent || whole.range.size() > step) {
+        cut.mark_lost(cut.end() - 1);
+      }
+    }
+  }
+  if (cut.size_ == size_) {
+    return false;
+  }
+  *this = std::move(cut);
+  return true;
+}
+
 void Scoreboard::mark_lost(Number number) {
   SentSegment& segment = at(number);
   if (segment.is_sacked()) {

@@ -23,7 +23,7 @@ struct SentSegment {
   [[nodiscard]] bool awaits_resending() const { return lost && !resent; }
 };
 
-// The segments that have been sent and not cumulatively acknowledged, in order. Each keeps one number throughout.
+// The segments that have been sent and not cumulatively acknowledged, in order. Each keeps its number.
 class Scoreboard {
  public:
   using Number = uint64_t;
@@ -71,6 +71,9 @@ class Scoreboard {
     }
   }
 
+  // Cuts up the segments that are larger and have not arrived, and marks them and all copies as lost. If there are
+  // any, it returns true, and every segment has a new number.
+  bool cut_to(uint32_t most_bytes);
   void mark_lost(Number number);
   void mark_resent(Number number, Instant now);
   void forget_losses();

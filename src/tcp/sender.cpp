@@ -33,6 +33,13 @@ void Sender::discard() {
   clear_alarm();
 }
 
+void Sender::limit_segments(uint32_t size) {
+  agreed_size_ = size;
+  if (flight_.board.cut_to(size)) {
+    recovery().on_too_large();
+  }
+}
+
 void Sender::limit_pace(uint64_t limit, uint32_t segments_sent) {
   if (!pacer_) {
     pacer_ = std::make_unique<Pacer>(segments_sent);

@@ -33,6 +33,8 @@ class Sender {
   void start(Instant now, const Terms& terms, const Segment& from_peer, Duration sample, bool had_losses);
   void use(Congestion congestion) { flight_.window.use(congestion); }
   void discard();
+  // Larger ones that are out count as lost, though not to congestion.
+  void limit_segments(uint32_t size);
   // After the first limit it goes on pacing, even when there is none again.
   void limit_pace(uint64_t limit, uint32_t segments_sent);
 

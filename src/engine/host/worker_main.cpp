@@ -15,6 +15,7 @@
 #include "engine/host/shared_task.h"
 #include "engine/host/worker_launch.h"
 #include "engine/worker/worker.h"
+#include "guest/listings.h"
 
 namespace simclock::engine {
 namespace {
@@ -83,6 +84,7 @@ const Common& read_job() {
   raise_descriptor_limit();
 
   guest::set_world(world);
+  guest::listings::prepare();
   guest::sightings::prepare();
   for (const auto& [kind, path, answer] : job.known_answers) {
     guest::sightings::remember(kind, path, answer, false);

@@ -12,7 +12,8 @@ namespace simclock::engine {
 // workers and the relay may post in any order, and like all news it is final by the time that any worker may need it.
 class SightingBoard {
  public:
-  static constexpr events::Topic kMaxTopics = scenario::kMaxSigns + scenario::kMaxPicks;
+  static constexpr events::Topic kMaxTopics =
+      scenario::kMaxSigns + scenario::kMaxPicks + scenario::kMaxChangesOfServices;
 
   // Returns whether it was news.
   bool post(events::Topic topic, events::Sighting sighting);

@@ -52,6 +52,7 @@ class Worker final : private Forwarder::Exits {
   void receive_packets();
   void read_news();
   void hear_cues(const std::vector<scenario::CueId>& cues);
+  void hear_of_services();
   void post_news(events::Topic topic, events::Sighting sighting);
   void obey_orders();
   void take_checkpoint(const WorkerCommand& order);

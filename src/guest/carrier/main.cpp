@@ -21,6 +21,7 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "guest/carrier/tree_stream.h"
+#include "guest/name_book.h"
 
 namespace simclock::carrier {
 namespace {
@@ -75,8 +76,8 @@ in_addr present_address(const std::string& guest, in_addr known) {
   const FileDescriptor asker(check_call(socket(AF_INET, SOCK_DGRAM, 0), "make a socket"));
   const sockaddr_in server{AF_INET, htons(NS_DEFAULTPORT), {inet_addr("127.0.0.53")}};
   std::array<uint8_t, NS_PACKETSZ> message{};
-  const int asked =
-      res_mkquery(ns_o_query, guest.c_str(), ns_c_in, ns_t_a, nullptr, 0, nullptr, message.data(), message.size());
+  const int asked = res_mkquery(ns_o_query, guest.c_str(), simclock::guest::kClassOfAllGuests, ns_t_a, nullptr, 0,
+                                nullptr, message.data(), message.size());
   pollfd answer{asker.get(), POLLIN};
   if (asked > 0 && connect(asker.get(), reinterpret_cast<const sockaddr*>(&server), sizeof server) == 0 &&
       send(asker.get(), message.data(), asked, 0) > 0 && poll(&answer, 1, kPatienceInMs) > 0) {

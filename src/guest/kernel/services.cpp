@@ -67,6 +67,7 @@ Services::Services(Init& init, const scenario::Guest& spec)
       check_(process_with(Role::kCheck, spec)),
       taker_(process_with(Role::kTake, spec)),
       giver_(process_with(Role::kGive, spec)),
+      is_listed_at_first_(events::Presence::is_listed_at_first(spec)),
       is_held_(release_of(spec) != nullptr) {}
 
 void Services::power_on() {
@@ -600,7 +601,26 @@ bool Services::is_at_rest() const {
   return true;
 }
 
+void Services::note_presence() {
+  bool is_up = false;
+  for (size_t process = 0; process < services_.size(); ++process) {
+    const bool is_about_to_start = presence_changes_ == 0 && services_[process].started_at == kNever &&
+                                   is_listed_at_first_ && is_due_to_start(process);
+    is_up |= is_run(process) && (services_[process].runs || is_about_to_start);
+  }
+  if (is_up == (is_listed_at_first_ == (presence_changes_ % 2 == 0))) {
+    return;
+  }
+  if (const uint32_t most = guest::world().presence().most_changes(); presence_changes_ == most) {
+    return init_.fail(fmt::format("it has started or stopped more often than the limit of {} times", most));
+  }
+  init_.note(events::Presence::note_of(presence_changes_++));
+}
+
 void Services::review() {
+  if (init_.spec().container) {
+    note_presence();
+  }
   if (!has_settled_ && is_at_rest() && !init_.timeline().may_start_programs(init_.spec())) {
     has_settled_ = true;
     init_.settle();

@@ -141,6 +141,8 @@ class Services {
   void on_check_end(int status);
   void on_carrier_end(size_t process, int status);
   void give(scenario::Sign::Kind sign);
+  // Of a Compose service, whose names resolve only while it runs.
+  void note_presence();
   void review();
 
   Init& init_;
@@ -155,6 +157,8 @@ class Services {
   uint32_t failed_checks_ = 0;
   Instant paused_at_ = kNever;
   Duration paused_for_{};
+  uint32_t presence_changes_ = 0;
+  bool is_listed_at_first_;
   bool is_powered_ = false;
   bool is_held_ = false;  // By its `after`.
   bool has_settled_ = false;

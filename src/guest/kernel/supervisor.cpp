@@ -13,8 +13,8 @@
 #include "guest/kernel/files/output_file.h"
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/ipc/unnamed_pipes.h"
-#include "guest/kernel/net/inet/udp.h"
 #include "guest/kernel/net/ip/ip_layer.h"
+#include "guest/kernel/net/name_service.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/signals/signals.h"
@@ -106,7 +106,7 @@ void Supervisor::follow_settings(const scenario::GuestEvent& event) {
   names().settings = settings.dns;
 }
 
-NameServer::State& Supervisor::names() { return kernel_.network().udp().name_server().state; }
+NameServer::State& Supervisor::names() { return kernel_.network().names().state(); }
 
 void Supervisor::power_on() {
   powered_ = true;

@@ -6,6 +6,7 @@
 #include "guest/kernel/net/ip/interfaces.h"
 #include "guest/kernel/net/ip/ip_header.h"
 #include "guest/kernel/services.h"
+#include "guest/listings.h"
 #include "guest/world.h"
 
 namespace simclock::vm {
@@ -53,8 +54,11 @@ void Board::add_counts_to(guest::Report& report) const {
   report.real_cpu += kernel_->cpu_time();
   report.tcp_retransmits += latest_.tcp_retransmits;
   report.tcp_timeouts += latest_.tcp_timeouts;
-  if (has_sent_to_a_group_ && std::ranges::count(report.warnings, kernel::kWarningOfGroups) == 0) {
-    report.warnings.emplace_back(kernel::kWarningOfGroups);
+  for (const auto& [is_due, warning] :
+       {std::pair{has_sent_to_a_group_, kernel::kWarningOfGroups}, {has_kept_clock_, guest::kWarningOfClocks}}) {
+    if (is_due && std::ranges::count(report.warnings, warning) == 0) {
+      report.warnings.emplace_back(warning);
+    }
   }
   if (prices_) {
     prices_->chores().add_to(report.chores);
@@ -211,6 +215,12 @@ void Board::serve() {
       case SIMCLOCK_LAST_EXTENT:
       case SIMCLOCK_LAST_PAGE:
         torn_files_.value().on_report(request, payload);
+        break;
+      case SIMCLOCK_CLOCK_KEPT:
+        has_kept_clock_ = true;
+        break;
+      case SIMCLOCK_IS_LISTED:
+        kernel_->reply({.time = guest::listings::is_listed(request.time, now()) ? 1U : 0U});
         break;
       case SIMCLOCK_REMAPPING:
         listener_.on_remapping();

@@ -126,6 +126,7 @@ class Board {
   bool holds_programs_ = false;
   bool is_unseen_ = false;
   bool has_sent_to_a_group_ = false;
+  bool has_kept_clock_ = false;
   std::optional<TornFiles> torn_files_;
 };
 

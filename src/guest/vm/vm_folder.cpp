@@ -142,8 +142,8 @@ bool has_name_server(const scenario::Guest& guest) {
            (event.changes_settings() &&
             std::ranges::any_of(guest::world().scenario().changes[event.value].keys, is_of_names));
   };
-  return guest.dns.latency > 0ns || guest.dns.errors > 0 || guest.dns.loss > 0 ||
-         std::ranges::any_of(guest.events, changes_names);
+  return guest::world().presence().has_services() || guest.dns.latency > 0ns || guest.dns.errors > 0 ||
+         guest.dns.loss > 0 || std::ranges::any_of(guest.events, changes_names);
 }
 
 VmFolder::VmFolder(GuestId id)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.projects import add_image, project, service, words_of
+from support.projects import COMPLETED, add_image, project, service, words_of
 
 ASKERS = {"process": {}, "vm": {"kind": "vm"}, "vm with a name server": {"kind": "vm", "dns": {"latency": "1ms"}}}
 
@@ -53,3 +53,55 @@ def test_the_askers_first_network_that_has_a_name_answers(simclock, vm_kernel, o
 def test_a_project_that_is_named_after_its_folder_has_its_containers_names(simclock):
     name = simclock.folder.name
     assert answers(simclock, "process", {"db": server("db")}, {"a": asker(f"{name}-db-1.{name}_default")}) == ["db"]
+
+
+def comings_and_goings(simclock, own):
+    """The watcher prints every five seconds which names resolve."""
+    add_image(simclock, "box")
+    names = "crashes killed paused ends late loops"
+    look = f"for name in {names}; do nc -w1 $name 1 2>&1 </dev/null | grep -q 'bad address' || printf $name,; done"
+    services = {name: service("sleep 100") for name in ("crashes", "killed", "paused")}
+    services["ends"] = service("sleep 13")
+    services["late"] = service("sleep 100", depends_on={"ends": COMPLETED})
+    services["loops"] = service("sleep 12.9", restart="always")
+    services["watcher"] = service(f"for round in 1 2 3 4; do sleep 5 & {look}; echo; wait; done")
+    events = [
+        {"at": "3s", "crash": "crashes", "for": "10s"},
+        {"at": "3s", "kill": "killed", "for": "5s"},
+        {"at": "3s", "pause": "paused", "for": "10s"},
+    ]
+    scenario = project(services, events=events)
+    scenario["x-simclock"]["guests"] |= {"watcher": {"expect": 0, **ASKERS[own]}, "killed": {"kind": own.split()[0]}}
+    return scenario
+
+
+@pytest.mark.parametrize("own", ["process", "vm"])
+def test_a_service_resolves_only_while_it_runs(simclock, vm_kernel, own):
+    scenario = comings_and_goings(simclock, own)
+    run = simclock.run(scenario, images="images")
+    assert run.stdout("watcher").split() == [
+        "crashes,killed,paused,ends,loops,",
+        "paused,ends,loops,",
+        "killed,paused,ends,loops,",
+        "crashes,killed,paused,late,loops,",
+    ]
+    simclock.check_crash_changes_nothing(scenario, run, images="images")
+
+
+def test_a_saved_state_knows_which_services_run(simclock):
+    scenario = comings_and_goings(simclock, "process")
+    run = simclock.run(scenario, images="images")
+    simclock.run(scenario, images="images", until="9s", save="state")
+    later = simclock.run(scenario, images="images", cores=1, **{"from": "state"})
+    assert "time 0" not in later.said and later.digest == run.digest
+
+
+@pytest.mark.parametrize("own", ["process", "vm"])
+def test_the_others_hear_after_100_ms_that_a_service_has_stopped(simclock, vm_kernel, own):
+    add_image(simclock, "box")
+    poll = "until nc -w1 db 1 2>&1 </dev/null | grep -q 'bad address'; do sleep 0.002; done; echo gone"
+    scenario = project({"db": service("sleep 100"), "watcher": service(poll)}, events=[{"at": "350ms", "crash": "db"}])
+    scenario["x-simclock"]["guests"]["watcher"] = {"expect": 0, **ASKERS[own]}
+    runs = [simclock.run(scenario, images="images", cores=cores) for cores in (1, 2)]
+    assert 0.45 < float(simclock("logs", runs[0].dir).stdout.split()[0]) < 0.48
+    assert runs[0].digest == runs[1].digest

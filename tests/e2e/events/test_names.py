@@ -92,3 +92,19 @@ def test_a_guest_comes_back_with_a_new_address(simclock, kind):
     run.verify()
     simclock("trace", run.dir, format="hops")
     simclock.check_crash_changes_nothing(scenario, run, after=2.5)
+
+
+@pytest.mark.parametrize("options", ["", "edns0", "use-vc"])
+def test_a_name_gives_all_the_guests_that_share_it(simclock, kind, options):
+    script = """
+        own = socket.create_server(("", 53)), socket.socket(type=socket.SOCK_DGRAM)
+        own[1].bind(("", 53))
+        began = time.monotonic()
+        print(len({each[4][0] for each in socket.getaddrinfo("peers", 7, socket.AF_INET)}))
+        print(round(time.monotonic() - began))
+    """
+    client = python(script, kind, dns={"latency": "1s"}, env={"RES_OPTIONS": options})
+    peers = {"count": 600, "aliases": ["peers"], "run": "true", "start": "1h", "expect": "any"}
+    run = simclock.run({"duration": "20s", "guests": {"client": client, "peer": peers}}, cores=3)
+    # glibc asks four times, as its buffer grows, and asks again over TCP for an answer that is cut short.
+    assert run.stdout("client").split() == ["600", "4" if options == "use-vc" else "8"]

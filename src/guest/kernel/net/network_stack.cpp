@@ -9,6 +9,7 @@
 #include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/ip/ip_options.h"
 #include "guest/kernel/net/ip/reassembler.h"
+#include "guest/kernel/net/name_service.h"
 #include "guest/kernel/net/tcp/tcp_protocol.h"
 #include "guest/kernel/net/unix/passed_files.h"
 #include "guest/world.h"
@@ -36,6 +37,7 @@ struct NetworkStack::Parts {
   TcpProtocol tcp;
   UdpProtocol udp;
   IcmpProtocol icmp;
+  NameService names{kernel};
   UnixNames unix_names;
   PassedFiles passed_files{kernel, unix_names.all_sockets()};
   Reassembler reassembler;
@@ -125,6 +127,7 @@ void NetworkStack::set_powered(bool powered) {
   parts_->ip.set_powered(powered);
   if (!powered) {
     tcp().drop_connections();
+    names().lose_power();
     parts_->passed_files.close_all();
     parts_->reassembler = {};
     inbox_.lose_power();
@@ -139,6 +142,7 @@ IpLayer& NetworkStack::ip() { return parts_->ip; }
 TcpProtocol& NetworkStack::tcp() { return parts_->tcp; }
 UdpProtocol& NetworkStack::udp() { return parts_->udp; }
 IcmpProtocol& NetworkStack::icmp() { return parts_->icmp; }
+NameService& NetworkStack::names() { return parts_->names; }
 PassedFiles& NetworkStack::passed_files() { return parts_->passed_files; }
 UnixNames& NetworkStack::unix_names() { return parts_->unix_names; }
 

@@ -12,6 +12,7 @@ namespace simclock::kernel {
 class IcmpProtocol;
 class IpLayer;
 class Kernel;
+class NameService;
 class Reassembler;
 class TcpProtocol;
 class UdpProtocol;
@@ -46,6 +47,7 @@ class NetworkStack {
   TcpProtocol& tcp();
   UdpProtocol& udp();
   IcmpProtocol& icmp();
+  NameService& names();
   UnixNames& unix_names();
   PassedFiles& passed_files();
 

@@ -209,7 +209,9 @@ std::string proc_net_netstat(const Subject& about) {
   const auto ip_bytes = [&](const InterfaceTraffic& traffic) { return traffic.ip_bytes() + ip.looped.ip_bytes(); };
   return counter_lines("TcpExt",
                        "SyncookiesSent SyncookiesRecv SyncookiesFailed ListenOverflows ListenDrops TCPTimeouts",
-                       {{"ListenOverflows", ip.counters.tcp_listen_overflows},
+                       {{"SyncookiesSent", ip.counters.tcp_cookies_sent},
+                        {"SyncookiesRecv", ip.counters.tcp_cookies_received},
+                        {"ListenOverflows", ip.counters.tcp_listen_overflows},
                         {"ListenDrops", ip.counters.tcp_listen_overflows},
                         {"TCPTimeouts", network.tcp_timeouts() - ip.counters.earlier_tcp_timeouts}}) +
          counter_lines("IpExt", "InNoRoutes InTruncatedPkts InOctets OutOctets",

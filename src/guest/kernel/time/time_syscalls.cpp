@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <sys/timex.h>
 
+#include "guest/guest.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/syscall_groups.h"
 #include "guest/kernel/time/clock_ids.h"
@@ -36,7 +37,7 @@ SyscallResult sys_time(Thread& thread, UserPtr<time_t> result) {
 // The scenario alone sets a guest's clock, so even root lacks CAP_SYS_TIME, as in a container.
 SyscallResult sys_set_clock(Thread& thread) {
   if (thread.process().credentials.has(CAP_SYS_TIME)) {
-    thread.kernel().warn("setting the clock is not supported; use clock.offset and clock.drift");
+    thread.kernel().warn(guest::kWarningOfClocks);
   }
   return Errno{EPERM};
 }

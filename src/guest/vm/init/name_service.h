@@ -3,6 +3,9 @@
 #include <netinet/in.h>
 
 #include <map>
+#include <memory>
+#include <variant>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "guest/vm/init/protocol.h"
@@ -19,12 +22,29 @@ class NameService {
   Instant serve(Instant now);
 
  private:
+  struct Stream {
+    FileDescriptor socket;
+    Bytes input, output;
+    bool has_ended = false;
+  };
+  struct Answer {
+    std::variant<sockaddr_in, std::shared_ptr<Stream>> to;
+    Bytes message;
+  };
+
+  std::optional<Bytes> answer(ByteView query, bool is_by_tcp);
+  void read_datagrams(Instant due);
+  void read_streams(Instant due);
+  void write_streams();
+
   guest::NameBook book_;
   GuestId own_;
   kernel::NameServer server_;
   uint64_t fault_seed_;
   FileDescriptor socket_;
-  std::multimap<Instant, std::pair<sockaddr_in, Bytes>> answers_;
+  FileDescriptor listener_;
+  std::vector<std::shared_ptr<Stream>> streams_;
+  std::multimap<Instant, Answer> answers_;
 };
 
 }  // namespace simclock::vm

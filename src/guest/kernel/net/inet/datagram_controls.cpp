@@ -88,7 +88,7 @@ void add_error_control(const InetSocket& socket, const IpHeader& header, IcmpPro
   Bytes details =
       option_bytes(header.destination == kIpv6Loopback
                        ? sock_extended_err{error, SO_EE_ORIGIN_ICMP6, ICMP6_DST_UNREACH, ICMP6_DST_UNREACH_NOPORT}
-                       : sock_extended_err{error, SO_EE_ORIGIN_ICMP, problem.type, problem.code});
+                       : sock_extended_err{error, SO_EE_ORIGIN_ICMP, problem.type, problem.code, 0, problem.mtu});
   append(details, socket.name({header.source}).bytes());
   controls.add(errors_option(socket).level, errors_option(socket).name, details);
 }

@@ -39,6 +39,15 @@ bool DatagramSocket::wants_errors(Ipv4Address destination) const {
 
 void DatagramSocket::report(const IcmpError& error, uint16_t destination_port, ByteView payload) {
   const InetAddress destination{error.quoted.header.destination, destination_port};
+  if (error.problem.is_about_size()) {
+    const int64_t discovery = options_[option::kMtuDiscovery];
+    if (discovery <= IP_PMTUDISC_PROBE) {
+      ip().learn_path_mtu(destination.host, error.problem.mtu);
+    }
+    if (discovery == IP_PMTUDISC_DONT) {
+      return;
+    }
+  }
   if (wants_errors(destination.host)) {
     enqueue(errors_,
             {error.header, destination, ip().arrival_time(), 0, {payload.begin(), payload.end()}, error.problem});
@@ -217,7 +226,7 @@ bool DatagramSocket::finds_room(Ipv4Address destination, size_t size) {
 Status DatagramSocket::transmit_segments(const Draft& draft) {
   constexpr size_t kMaxSegments = 128;
   ByteView rest = ByteView(draft.bytes).subspan(header_bytes_);
-  if (kIpHeaderBytes + header_bytes_ + draft.segment_size > ip().mtu_to(draft.header.destination) ||
+  if (kIpHeaderBytes + header_bytes_ + draft.segment_size > mtu_for(draft.header.destination) ||
       rest.size() > kMaxSegments * draft.segment_size || options_.has(option::kNoChecksum)) {
     return Errno{EINVAL};
   }
@@ -244,7 +253,7 @@ Status DatagramSocket::check_size(const Draft& draft) {
     return {};
   }
   const int64_t chosen = options_.has(option::kMtu6) ? options_[option::kMtu6] : kLoopbackMtu;
-  const uint32_t mtu = is_ipv6 ? std::min<int64_t>(chosen, kLoopbackMtu) : ip().mtu_to(destination);
+  const uint32_t mtu = is_ipv6 ? std::min<int64_t>(chosen, kLoopbackMtu) : mtu_for(destination);
   if ((is_ipv6 ? kIpv6HeaderBytes : kIpHeaderBytes) + draft.bytes.size() <= mtu) {
     return {};
   }
@@ -256,6 +265,12 @@ Status DatagramSocket::check_size(const Draft& draft) {
   return Errno{EMSGSIZE};
 }
 
+// A socket that probes the path, or pays it no heed, goes by the interface alone.
+size_t DatagramSocket::mtu_for(Ipv4Address destination) const {
+  return options_[option::kMtuDiscovery] < IP_PMTUDISC_PROBE || ip().is_local(destination) ? ip().mtu_to(destination)
+                                                                                           : ip().mtu();
+}
+
 Status DatagramSocket::transmit(Draft draft) {
   if (kind().protocol == IPPROTO_UDP && draft.segment_size > 0 &&
       draft.bytes.size() > header_bytes_ + draft.segment_size) {
@@ -263,7 +278,7 @@ Status DatagramSocket::transmit(Draft draft) {
   }
   TRY(check_size(draft));
   const int64_t discovery = options_[option::kMtuDiscovery];
-  const bool fits = kIpHeaderBytes + draft.bytes.size() <= ip().mtu_to(draft.header.destination);
+  const bool fits = kIpHeaderBytes + draft.bytes.size() <= mtu_for(draft.header.destination);
   draft.header.dont_fragment = fits && discovery >= IP_PMTUDISC_WANT && discovery <= IP_PMTUDISC_PROBE;
   TRY(finish_datagram(draft.flow, draft.bytes));
   if (ip().is_group(draft.header.destination)) {

@@ -76,6 +76,7 @@ class DatagramSocket : public InetSocket {
   [[nodiscard]] bool wants_errors(Ipv4Address destination) const;
   // Fails if it needs fragments and may not have them.
   Status check_size(const Draft& draft);
+  [[nodiscard]] size_t mtu_for(Ipv4Address destination) const;
   Status transmit(Draft draft);
   Status transmit_segments(const Draft& draft);
   void send_to_group(const Draft& draft);

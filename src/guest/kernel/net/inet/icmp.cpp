@@ -68,12 +68,15 @@ void IcmpProtocol::pass_on_error(const IpPacket& packet) {
   if (!quoted || quoted->payload.size() < kLeastQuotedBytes) {
     return;
   }
-  const IcmpError error{packet.header, {packet.payload[0], packet.payload[1]}, *quoted};
+  IcmpError error{packet.header, {packet.payload[0], packet.payload[1]}, *quoted};
+  if (error.problem.is_about_size()) {
+    error.problem.mtu = ntohs(load<icmphdr>(packet.payload.data()).un.frag.mtu);
+  }
   const IpHeader& sent = quoted->header;
   if (sent.protocol == IPPROTO_UDP) {
     kernel_.network().udp().report(error);
   } else if (sent.protocol == IPPROTO_TCP) {
-    kernel_.network().tcp().report(*quoted, error.problem.meaning());
+    kernel_.network().tcp().report(error);
   } else if (sent.protocol == IPPROTO_ICMP) {
     const auto echo = load<icmphdr>(quoted->payload.data());
     if (PingSocket* socket = find_pinger(ping_sockets_, echo, sent.source, sent.destination)) {

@@ -22,6 +22,8 @@ Errno IcmpProblem::meaning() const {
   }
 }
 
+bool IcmpProblem::is_about_size() const { return type == ICMP_DEST_UNREACH && code == ICMP_FRAG_NEEDED; }
+
 bool IcmpProblem::is_hard() const { return type == ICMP_DEST_UNREACH && code > ICMP_HOST_UNREACH; }
 
 }  // namespace simclock::kernel

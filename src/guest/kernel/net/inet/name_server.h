@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -35,8 +36,19 @@ class NameServer {
   NameServer(State first, Random random, guest::FaultDice dice = {})
       : state(std::move(first)), random_(random), dice_(dice) {}
 
+  struct Query {
+    GuestId asker = 0;
+    ByteView message;
+    bool is_by_tcp = false;
+  };
+
   // To be sent after the settings' latency. Gives nothing for a query that is lost, or a message that is none.
-  std::optional<Bytes> answer(const guest::NameBook& book, GuestId asker, ByteView query, uint64_t fault_seed);
+  std::optional<Bytes> answer(const guest::NameBook& book, const guest::NameBook::IsListed& is_listed,
+                              const Query& query, uint64_t fault_seed);
+
+  // Over TCP, each message comes after its size. This takes the first one off, once all of it is there.
+  static std::optional<Bytes> take_message(Bytes& stream);
+  static Bytes with_size(ByteView message);
 
   State state;
 

@@ -7,8 +7,8 @@
 #include "base/checksum.h"
 #include "guest/kernel/net/inet/icmp.h"
 #include "guest/kernel/net/ip/ip_layer.h"
+#include "guest/kernel/net/name_service.h"
 #include "guest/kernel/net/network_stack.h"
-#include "guest/world.h"
 
 namespace simclock::kernel {
 namespace {
@@ -28,12 +28,6 @@ void write_udp_header(const Flow& flow, MutableByteView datagram) {
 
 }  // namespace
 
-UdpProtocol::UdpProtocol(Kernel& kernel)
-    : kernel_(kernel),
-      name_server_({kernel.spec().dns}, Random(guest::world().scenario().seed, "dns " + kernel.spec().name),
-                   guest::FaultDice("dns " + kernel.spec().name)),
-      slow_answers_(kernel) {}
-
 void UdpProtocol::receive(const IpPacket& packet) {
   if (packet.payload.size() < sizeof(udphdr)) {
     return;
@@ -46,7 +40,7 @@ void UdpProtocol::receive(const IpPacket& packet) {
   const ByteView payload = packet.payload.first(size).subspan(sizeof header);
   const Flow flow{{packet.header.destination, ntohs(header.dest)}, {packet.header.source, ntohs(header.source)}};
   if (flow.local == kNameServer) {
-    answer_name_query(flow, payload);
+    kernel_.network().names().serve(flow, payload);
   } else if (InetSocket* socket = ports_.find_receiver(flow, packet.header.interface())) {
     static_cast<UdpSocket*>(socket)->deliver(packet.header, flow.remote.port, payload, packet.options);
   } else {
@@ -70,25 +64,11 @@ void UdpProtocol::deliver_to_group(int interface, const IpHeader& header, const 
   }
 }
 
-void UdpProtocol::answer_name_query(const Flow& flow, ByteView query) {
-  if (const std::optional<Bytes> answer =
-          name_server_.answer(guest::world().names(), kernel_.id(), query, guest::world().scenario().fault_seed)) {
-    Bytes datagram(sizeof(udphdr));
-    append(datagram, *answer);
-    write_udp_header(flow, datagram);
-    slow_answers_.due.emplace(kernel_.now() + name_server_.state.settings.latency,
-                              std::pair(flow, std::move(datagram)));
-    slow_answers_.on_expiry();
-  }
-}
-
-void UdpProtocol::SlowAnswers::on_expiry() {
-  for (; !due.empty() && due.begin()->first <= kernel.now(); due.erase(due.begin())) {
-    if (const auto& [flow, datagram] = due.begin()->second; kernel.network().ip().powered()) {
-      kernel.network().ip().send({flow.local.host, flow.remote.host, IPPROTO_UDP}, datagram);
-    }
-  }
-  set(due.empty() ? kNever : due.begin()->first);
+void UdpProtocol::send(const Flow& flow, ByteView payload) {
+  Bytes datagram(sizeof(udphdr));
+  append(datagram, payload);
+  write_udp_header(flow, datagram);
+  kernel_.network().ip().send({flow.local.host, flow.remote.host, IPPROTO_UDP}, datagram);
 }
 
 void UdpProtocol::report(const IcmpError& error) {

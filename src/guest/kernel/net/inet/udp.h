@@ -1,42 +1,27 @@
 #pragma once
 
-#include <map>
-
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/net/inet/datagram_socket.h"
 #include "guest/kernel/net/inet/group_memberships.h"
-#include "guest/kernel/net/inet/name_server.h"
 #include "guest/kernel/net/inet/port_table.h"
 
 namespace simclock::kernel {
 
 class UdpProtocol {
  public:
-  explicit UdpProtocol(Kernel& kernel);
+  explicit UdpProtocol(Kernel& kernel) : kernel_(kernel) {}
 
   void receive(const IpPacket& packet);
   // A multicast or broadcast datagram goes to every socket that wants it.
   void deliver_to_group(int interface, const IpHeader& header, const Flow& flow, ByteView payload);
   void report(const IcmpError& error);
   PortTable& ports() { return ports_; }
-  NameServer& name_server() { return name_server_; }
+  // For the kernel itself, which has no socket.
+  void send(const Flow& flow, ByteView payload);
 
  private:
-  // The name server's, until they are due.
-  struct SlowAnswers final : Timer {
-    explicit SlowAnswers(Kernel& owner) : Timer(owner.timers(), TimeBase::kTrue), kernel(owner) {}
-    void on_expiry() override;
-
-    Kernel& kernel;
-    std::multimap<Instant, std::pair<Flow, Bytes>> due;
-  };
-
-  void answer_name_query(const Flow& flow, ByteView query);
-
   Kernel& kernel_;
   PortTable ports_;
-  NameServer name_server_;
-  SlowAnswers slow_answers_;
 };
 
 class UdpSocket final : public DatagramSocket {

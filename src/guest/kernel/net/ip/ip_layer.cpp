@@ -50,6 +50,18 @@ Status IpLayer::check_reachable(Ipv4Address destination) {
   return Errno{ENETUNREACH};
 }
 
+size_t IpLayer::path_mtu(Ipv4Address destination) const {
+  const auto known = path_mtus_.find(destination.value);
+  return known != path_mtus_.end() && kernel_.own_now() < known->second.until ? known->second.bytes : mtu();
+}
+
+void IpLayer::learn_path_mtu(Ipv4Address destination, size_t mtu) {
+  constexpr size_t kLeastPathMtu = 552;
+  if (const size_t before = path_mtu(destination); mtu <= before) {
+    path_mtus_[destination.value] = {std::min(std::max(mtu, kLeastPathMtu), before), kernel_.own_now() + 10min};
+  }
+}
+
 void IpLayer::wait_for_room(Waiter& waiter) {
   if (!waiter.is_linked()) {
     line_.push_back(waiter);
@@ -82,13 +94,14 @@ void IpLayer::set_powered(bool powered) {
   powered_ = powered;
   if (!powered) {
     uplink_.lose_power(kernel_.now());
+    path_mtus_.clear();
     set_room_alarm();
   }
 }
 
 void IpLayer::send(IpHeader header, ByteView payload, bool apart) {
   header.id = next_id_++;
-  const size_t limit = mtu_to(header.destination) - kIpHeaderBytes;
+  const size_t limit = header.dont_fragment ? payload.size() : mtu_to(header.destination) - kIpHeaderBytes;
   if (header.protocol == IPPROTO_ICMP && !payload.empty()) [[unlikely]] {
     ++kernel_.network().icmp().sent[payload.front()];
   }

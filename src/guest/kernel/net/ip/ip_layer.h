@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "base/result.h"
@@ -37,6 +38,8 @@ struct ProtocolCounters {
   uint64_t tcp_connections_reset = 0;
   uint64_t tcp_resets_sent = 0;
   uint64_t tcp_listen_overflows = 0;
+  uint64_t tcp_cookies_sent = 0;
+  uint64_t tcp_cookies_received = 0;
   uint64_t tcp_wrong_checksums = 0;
   uint64_t udp_read = 0;
   uint64_t udp_sent = 0;
@@ -71,8 +74,10 @@ class IpLayer {
   [[nodiscard]] bool is_group(Ipv4Address address) const { return is_multicast(address) || is_broadcast(address); }
   [[nodiscard]] size_t mtu() const { return mtu_; }
   [[nodiscard]] size_t mtu_to(Ipv4Address destination) const {
-    return is_local(destination) ? kMaxIpPacketBytes : mtu();
+    return is_local(destination) ? kMaxIpPacketBytes : path_mtus_.empty() ? mtu() : path_mtu(destination);
   }
+  // From ICMP's "fragmentation needed". It is forgotten after ten minutes.
+  void learn_path_mtu(Ipv4Address destination, size_t mtu);
   // The source address to use for a socket that is bound to `bound`, and to `device` unless that is 0.
   [[nodiscard]] Result<Ipv4Address> source_for(Ipv4Address destination, Ipv4Address bound, int device) const;
   // Linux sends by a socket's device even what cannot arrive that way.
@@ -130,6 +135,12 @@ class IpLayer {
     uint8_t device;
   };
 
+  struct PathMtu {
+    size_t bytes;
+    Instant until;
+  };
+
+  [[nodiscard]] size_t path_mtu(Ipv4Address destination) const;
   void charge(scenario::Price price, uint8_t protocol, size_t size);
   MutableByteView loop_back(size_t size, uint8_t device);
   void serve_line();
@@ -149,6 +160,7 @@ class IpLayer {
   // Delivered from a timer, so that no protocol is entered while it is sending.
   std::vector<Looped> looped_;
   Alarm<&IpLayer::deliver_looped> loop_alarm_{*this};
+  std::map<uint32_t, PathMtu> path_mtus_;
   Bytes unroutable_;  // Where the answer to a forged source is written, and left.
 };
 

@@ -59,7 +59,6 @@ TcpEndpoint::TcpEndpoint(TcpProtocol& protocol, const Flow& flow, const tcp::Ide
       distant_alarm_(protocol.distant_timers().queue(), *this),
       connection_(*this, identity, to_connection_options(options, protocol)) {
   take_own_options(options);
-  protocol.kernel().charge(&scenario::Profile::connection);
 }
 
 void TcpEndpoint::take_own_options(const OptionStore& options) {
@@ -68,6 +67,7 @@ void TcpEndpoint::take_own_options(const OptionStore& options) {
   marks_.tos = options[option::kTos] & ~kEcnBits;
   marks_.ttl = options[is_ipv6 ? option::kHopLimit : option::kTtl];
   marks_.dont_fragment = discovery == IP_PMTUDISC_WANT || discovery == IP_PMTUDISC_DO;
+  follows_path_mtu_ = discovery >= IP_PMTUDISC_WANT && discovery <= IP_PMTUDISC_PROBE;
   least_ttl_ = options[is_ipv6 ? option::kLeastHopLimit : option::kLeastTtl];
   marks_.device = options[option::kDeviceIndex];
   if (options[option::kPacingRate] != option::kPacingRate.initial) {
@@ -87,6 +87,11 @@ void TcpEndpoint::set_options(const OptionStore& options) {
   take_own_options(options);
   connection_.set_options(protocol_.now(), to_connection_options(options, protocol_));
   settle();
+}
+
+void TcpEndpoint::answer_once(const tcp::Segment& syn) {
+  can_wait_for_room_ = false;
+  connection_.accept(protocol_.now(), syn);
 }
 
 void TcpEndpoint::take(const tcp::Segment& segment, bool has_memory) {
@@ -217,7 +222,8 @@ bool TcpEndpoint::transmit(const tcp::Segment& segment) {
   if (!in_table_ || !protocol_.ip().leads_to(device(), flow_.remote.host)) {
     return true;
   }
-  if (!segment.has(tcp::kRst) && !protocol_.ip().has_room(flow_.remote.host, segment.wire_size())) {
+  if (!segment.has(tcp::kRst) && !protocol_.ip().has_room(flow_.remote.host, segment.wire_size()) &&
+      can_wait_for_room_) {
     protocol_.ip().wait_for_room(*this);
     return false;
   }
@@ -242,7 +248,13 @@ void TcpEndpoint::count(tcp::Incident incident) { protocol_.count(incident); }
 
 void TcpEndpoint::Alarm::on_expiry() {
   prefetch(endpoint);
-  endpoint.connection_.on_timer(endpoint.protocol_.now());
+  tcp::Connection& connection = endpoint.connection_;
+  if (endpoint.half_open && endpoint.protocol_.now() >= connection.next_deadline() &&
+      !endpoint.half_open->outlasts_timeout(connection.handshake_retries())) [[unlikely]] {
+    endpoint.cut_off();
+    return endpoint.protocol_.forget(endpoint.flow_);
+  }
+  connection.on_timer(endpoint.protocol_.now());
   endpoint.settle();
 }
 

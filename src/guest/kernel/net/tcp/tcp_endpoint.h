@@ -10,6 +10,7 @@
 #include "guest/kernel/net/inet/inet_address.h"
 #include "guest/kernel/net/ip/ip_header.h"
 #include "guest/kernel/net/tcp/arrival_times.h"
+#include "guest/kernel/net/tcp/syn_queue.h"
 #include "guest/kernel/net/tcp/tcp_memory.h"
 #include "guest/kernel/net/tcp/urgent_mark.h"
 #include "tcp/connection.h"
@@ -45,6 +46,11 @@ class TcpEndpoint final : private tcp::Output,
   // Stops it without a word to the peer.
   void cut_off();
 
+  // For one that is in no table, and is destroyed at once. Its SYN-ACK joins even a full queue.
+  void answer_once(const tcp::Segment& syn);
+  // Whether ICMP's "fragmentation needed" lowers the size of its segments.
+  [[nodiscard]] bool follows_path_mtu() const { return follows_path_mtu_; }
+
   // As the connection's, but it keeps track of lent pages.
   Result<size_t> send(UserBuffer& buffer, size_t size, bool more);
   // By their places in the stream. Null if it has had none.
@@ -75,8 +81,8 @@ class TcpEndpoint final : private tcp::Output,
   }
 
   UrgentMark urgent;
-  Socket* socket = nullptr;       // While it has one.
-  bool awaits_handshake = false;  // A listener made it, and it is not in the accept queue yet.
+  Socket* socket = nullptr;             // While it has one.
+  std::unique_ptr<HalfOpen> half_open;  // If a listener made it, and it is not in the accept queue yet.
 
  private:
   struct Alarm final : Timer {
@@ -105,6 +111,8 @@ class TcpEndpoint final : private tcp::Output,
   bool reuses_address_ = false;
   bool reuses_port_ = false;
   bool awaits_memory_ = false;
+  bool follows_path_mtu_ = true;
+  bool can_wait_for_room_ = true;
   uint8_t least_ttl_ = 0;
   IpMarks marks_;
   tcp::Sequence first_byte_;

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "guest/kernel/net/name_service.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/kernel/net/tcp/tcp_socket.h"
+#include "tcp/syn_cookie.h"
 
 namespace simclock::kernel {
 namespace {
@@ -58,11 +60,13 @@ void TcpProtocol::receive(const IpPacket& packet) {
   if (packet.header.ttl < least_ttl_for(flow, interface, endpoint)) [[unlikely]] {
     return;
   }
-  if (endpoint == nullptr) {
+  if (flow.local == kNameServer) [[unlikely]] {
+    receive_for_name_server(flow, interface, *segment);
+  } else if (endpoint == nullptr) {
     receive_unmatched(flow, interface, *segment);
   } else if (!admits(endpoint->device(), interface)) [[unlikely]] {
     refuse(flow, interface, *segment);
-  } else if (endpoint->awaits_handshake) {
+  } else if (endpoint->half_open) {
     continue_handshake(endpoint, interface, *segment);
   } else if (opens_connection(*segment) && endpoint->connection().state() == tcp::State::kTimeWait &&
              endpoint->connection().yields_to(*segment) && find_listener(flow, interface) != nullptr) {
@@ -75,19 +79,53 @@ void TcpProtocol::receive(const IpPacket& packet) {
   }
 }
 
-// Half-open connections have no limit, as with Linux's SYN cookies. A full accept queue makes the peer try again.
-void TcpProtocol::receive_unmatched(const Flow& flow, int interface, const tcp::Segment& segment) {
-  const TcpSocket* listener = find_listener(flow, interface);
-  if (listener == nullptr || segment.has(tcp::kAck)) {
-    refuse(flow, interface, segment);
-  } else if (opens_connection(segment) && !listener->can_queue()) {
-    ++ip_.counters.tcp_listen_overflows;
+// It takes every connection at once.
+void TcpProtocol::receive_for_name_server(const Flow& flow, int interface, const tcp::Segment& segment) {
+  EndpointPtr endpoint = endpoints_.find(flow);
+  if (endpoint) {
+    endpoint->take(segment);
+    kernel_.network().names().serve(endpoint);
   } else if (opens_connection(segment)) {
-    const EndpointPtr endpoint = add_endpoint(flow, listener->options());
-    endpoint->awaits_handshake = true;
+    endpoint = add_endpoint(flow, NameService::stream_options());
     endpoint->connection().accept(now(), segment);
-    endpoint->settle();
+  } else {
+    return refuse(flow, interface, segment);
   }
+  endpoint->settle();
+}
+
+// A full accept queue drops the segment, and the peer has to try again.
+void TcpProtocol::receive_unmatched(const Flow& flow, int interface, const tcp::Segment& segment) {
+  TcpSocket* listener = find_listener(flow, interface);
+  const auto answered = listener != nullptr ? tcp::redeem_cookie(now(), secret_of(flow), segment) : std::nullopt;
+  if (listener == nullptr || (segment.has(tcp::kAck) && !answered)) {
+    return refuse(flow, interface, segment);
+  }
+  if (!answered && !opens_connection(segment)) {
+    return;
+  }
+  ip_.counters.tcp_cookies_received += answered ? 1 : 0;
+  if (!listener->can_queue()) {
+    ++ip_.counters.tcp_listen_overflows;
+  } else if (answered) {
+    const EndpointPtr endpoint = add_endpoint(flow, listener->options(), segment.acknowledgement - 1);
+    endpoint->connection().accept_answered(*answered);
+    complete_handshake(endpoint, *listener, segment);
+  } else {
+    answer_syn(flow, *listener, segment);
+  }
+}
+
+void TcpProtocol::answer_syn(const Flow& flow, const TcpSocket& listener, const tcp::Segment& syn) {
+  if (listener.syn_queue()->is_full()) {
+    ++ip_.counters.tcp_cookies_sent;
+    const tcp::Identity identity = identity_for(flow, tcp::make_cookie(now(), secret_of(flow), syn));
+    return TcpEndpoint(*this, flow, identity, listener.options()).answer_once(tcp::as_cookie_keeps(syn));
+  }
+  const EndpointPtr endpoint = add_endpoint(flow, listener.options());
+  endpoint->half_open = std::make_unique<HalfOpen>(listener.syn_queue());
+  endpoint->connection().accept(now(), syn);
+  endpoint->settle();
 }
 
 // The listener is looked up afresh, so a half-open connection needs no tie to it.
@@ -106,12 +144,16 @@ void TcpProtocol::continue_handshake(const EndpointPtr& endpoint, int interface,
     ++ip_.counters.tcp_listen_overflows;
     return;
   }
+  complete_handshake(endpoint, *listener, segment);
+}
+
+void TcpProtocol::complete_handshake(const EndpointPtr& endpoint, TcpSocket& listener, const tcp::Segment& segment) {
   endpoint->take(segment);
   const tcp::State state = endpoint->connection().state();
   if (state != tcp::State::kSynReceived && state != tcp::State::kClosed) {
-    endpoint->awaits_handshake = false;
+    endpoint->half_open.reset();
     ++ip_.counters.tcp_passive_opens;
-    listener->queue(endpoint);
+    listener.queue(endpoint);
   }
   endpoint->settle();
 }
@@ -124,11 +166,21 @@ void TcpProtocol::refuse(const Flow& flow, int interface, const tcp::Segment& se
   }
 }
 
-void TcpProtocol::report(const IpPacket& quoted, Errno error) {
-  if (TcpEndpoint* endpoint = endpoints_.find(flow_of_sender(quoted))) {
-    endpoint->connection().on_unreachable({ntohl(load<uint32_t>(&quoted.payload[offsetof(tcphdr, seq)]))}, error);
-    endpoint->settle();
+void TcpProtocol::report(const IcmpError& error) {
+  const Flow flow = flow_of_sender(error.quoted);
+  TcpEndpoint* endpoint = endpoints_.find(flow);
+  if (endpoint == nullptr) {
+    return;
   }
+  tcp::Connection& connection = endpoint->connection();
+  const tcp::Sequence sequence{ntohl(load<uint32_t>(&error.quoted.payload[offsetof(tcphdr, seq)]))};
+  if (!error.problem.is_about_size()) {
+    connection.on_unreachable(sequence, error.problem.meaning());
+  } else if (endpoint->follows_path_mtu() && connection.has_in_flight(sequence)) {
+    ip_.learn_path_mtu(flow.remote.host, error.problem.mtu);
+    connection.limit_packets(now(), ip_.mtu_to(flow.remote.host));
+  }
+  endpoint->settle();
 }
 
 void TcpProtocol::emit(const Flow& flow, const tcp::Segment& segment, IpMarks marks) {
@@ -155,10 +207,12 @@ void TcpProtocol::emit(const Flow& flow, const tcp::Segment& segment, IpMarks ma
 Result<EndpointPtr> TcpProtocol::connect(Flow flow, const OptionStore& options) {
   const bool port_was_chosen = flow.local.port != 0;
   if (!port_was_chosen) {
-    // Connections to different places may share a port. One to itself would connect with nobody listening.
+    // Connections to different places may share a port. One to its own port connects with nobody listening, which
+    // cannot happen at an odd port, since Linux tries the even ones first.
     const auto is_usable = [&](uint16_t port) {
       const Flow candidate{{flow.local.host, port}, flow.remote};
-      return !PortTable::is_used(port) && candidate.local != candidate.remote && claim(candidate, false);
+      return !PortTable::is_used(port) && (candidate.local != candidate.remote || port % 2 == 0) &&
+             claim(candidate, false);
     };
     flow.local.port = pick_ephemeral_port(kernel_.random(), is_usable).value_or(0);
   }
@@ -187,14 +241,19 @@ bool TcpProtocol::claim(const Flow& flow, bool port_was_chosen) {
 }
 
 // The first sequence number follows a clock (RFC 6528), so that a new connection starts beyond an old one.
-EndpointPtr TcpProtocol::add_endpoint(const Flow& flow, const OptionStore& options) {
-  const uint64_t sequence = mix64(EndpointTable::hash(flow) ^ secret_) + now().time_since_epoch() / kSequenceTick;
-  const tcp::Identity identity{.local_port = flow.local.port,
-                               .remote_port = flow.remote.port,
-                               .initial_sequence = {static_cast<uint32_t>(sequence)},
-                               .timestamp_offset = static_cast<uint32_t>(mix64(secret_ + flow.remote.host.value)),
-                               .mtu = static_cast<uint32_t>(ip_.mtu_to(flow.remote.host))};
-  EndpointPtr endpoint = new TcpEndpoint(*this, flow, identity, options);
+tcp::Identity TcpProtocol::identity_for(const Flow& flow, std::optional<tcp::Sequence> cookie) const {
+  const tcp::Sequence usual{static_cast<uint32_t>(secret_of(flow) + now().time_since_epoch() / kSequenceTick)};
+  return {.local_port = flow.local.port,
+          .remote_port = flow.remote.port,
+          .initial_sequence = cookie.value_or(usual),
+          .timestamp_offset = static_cast<uint32_t>(mix64(secret_ + flow.remote.host.value)),
+          .mtu = static_cast<uint32_t>(ip_.mtu_to(flow.remote.host))};
+}
+
+EndpointPtr TcpProtocol::add_endpoint(const Flow& flow, const OptionStore& options,
+                                      std::optional<tcp::Sequence> cookie) {
+  EndpointPtr endpoint = new TcpEndpoint(*this, flow, identity_for(flow, cookie), options);
+  kernel_.charge(&scenario::Profile::connection);
   endpoints_.add(endpoint);
   return endpoint;
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "guest/kernel/net/inet/icmp_error.h"
 #include "guest/kernel/net/inet/port_table.h"
 #include "guest/kernel/net/ip/ip_layer.h"
 #include "guest/kernel/net/tcp/distant_timers.h"
@@ -20,7 +21,7 @@ class TcpProtocol final : public PortTable {
 
   void receive(const IpPacket& packet);
   // An ICMP error has come about this packet of ours.
-  void report(const IpPacket& quoted, Errno error);
+  void report(const IcmpError& error);
   // Sends the SYN. A local port of 0 is chosen here.
   Result<EndpointPtr> connect(Flow flow, const OptionStore& options);
   void drop_connections();
@@ -50,7 +51,12 @@ class TcpProtocol final : public PortTable {
  private:
   [[nodiscard]] TcpSocket* find_listener(const Flow& flow, int interface) const;
   [[nodiscard]] int64_t least_ttl_for(const Flow& flow, int interface, const TcpEndpoint* endpoint) const;
-  EndpointPtr add_endpoint(const Flow& flow, const OptionStore& options);
+  [[nodiscard]] uint64_t secret_of(const Flow& flow) const { return mix64(EndpointTable::hash(flow) ^ secret_); }
+  [[nodiscard]] tcp::Identity identity_for(const Flow& flow, std::optional<tcp::Sequence> cookie) const;
+  EndpointPtr add_endpoint(const Flow& flow, const OptionStore& options, std::optional<tcp::Sequence> cookie = {});
+  void receive_for_name_server(const Flow& flow, int interface, const tcp::Segment& segment);
+  void answer_syn(const Flow& flow, const TcpSocket& listener, const tcp::Segment& syn);
+  void complete_handshake(const EndpointPtr& endpoint, TcpSocket& listener, const tcp::Segment& segment);
   void receive_unmatched(const Flow& flow, int interface, const tcp::Segment& segment);
   void continue_handshake(const EndpointPtr& endpoint, int interface, const tcp::Segment& segment);
   void refuse(const Flow& flow, int interface, const tcp::Segment& segment);

@@ -159,7 +159,7 @@ Status TcpSocket::listen(Thread& /*thread*/, uint32_t backlog) {
       kernel_.processes().init->on_listening(flow_.local.port);
     }
   }
-  listener_->backlog = backlog;
+  listener_->syn_queue->backlog = backlog;
   error_ = 0;
   return {};
 }

@@ -36,7 +36,8 @@ class TcpSocket final : public InetSocket {
   // For a listener. Like Linux's, the queue holds one more than the backlog.
   [[nodiscard]] bool can_queue() const { return queued() <= backlog(); }
   [[nodiscard]] uint32_t queued() const { return listener_->queue.size(); }
-  [[nodiscard]] uint32_t backlog() const { return listener_->backlog; }
+  [[nodiscard]] uint32_t backlog() const { return listener_->syn_queue->backlog; }
+  [[nodiscard]] const std::shared_ptr<SynQueue>& syn_queue() const { return listener_->syn_queue; }
   void queue(EndpointPtr endpoint);
 
  private:
@@ -45,7 +46,7 @@ class TcpSocket final : public InetSocket {
     OptionStore options;  // The listener's, when the connection was made.
   };
   struct Listener {
-    uint32_t backlog = 0;
+    std::shared_ptr<SynQueue> syn_queue = std::make_shared<SynQueue>();
     std::deque<Unaccepted> queue;
   };
 

@@ -53,6 +53,15 @@ void simclock_wait_for_orders(void) {
   }
 }
 
+// Every way to step, slew or warp a clock, or to announce a leap second, needs CAP_SYS_TIME. Even a step forward is
+// refused, since the next boot would take it back. Init makes the scenario's own steps.
+bool simclock_may_set_clock(void) {
+  if (!is_global_init(current)) {
+    simclock_tell(SIMCLOCK_CLOCK_KEPT, 0, NULL, 0);
+  }
+  return is_global_init(current);
+}
+
 static bool was_paused;
 static u64 paused_ns;
 

@@ -152,6 +152,9 @@ static long control(struct file* file, unsigned int command, unsigned long argum
   if (command == SIMCLOCK_FIND_DATA) {
     return simclock_find_data((void __user*)argument);
   }
+  if (command == SIMCLOCK_ASK_IF_LISTED) {
+    return simclock_ask(SIMCLOCK_IS_LISTED, argument, NULL, 0)->reply.time;
+  }
   return command == SIMCLOCK_FLIP_BIT ? simclock_flip_bit((void __user*)argument)
                                       : simclock_take_corruption((void __user*)argument);
 }

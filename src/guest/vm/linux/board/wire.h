@@ -29,6 +29,8 @@ enum simclock_request_kind {
   SIMCLOCK_SIGNAL_SPENT,  // The payload is one byte: a signal from init, as Services::on_signal_spent has it.
   // A program is held up by pages that the host had dropped. It depends on real time, and gets no reply.
   SIMCLOCK_REMAPPING,
+  SIMCLOCK_CLOCK_KEPT,  // A program has been refused a change to the clock. There is no reply.
+  SIMCLOCK_IS_LISTED,   // The reply's `time` is 1 if the names of the guest whose number is `time` resolve just now.
 
   // The payload is a simclock_code_page. The reply's `time` is the page's place in `entries`, or is
   // SIMCLOCK_MAX_CODE_PAGES if the instruction needs the next page.
@@ -103,6 +105,7 @@ enum {
   SIMCLOCK_TAKE_CORRUPTION = 0x5c00,  // Into SIMCLOCK_MAX_PAYLOAD bytes. It gives the size.
   SIMCLOCK_FLIP_BIT,                  // EXDEV if the file is not on a disk.
   SIMCLOCK_FIND_DATA,
+  SIMCLOCK_ASK_IF_LISTED,  // It takes a guest, and gives what SIMCLOCK_IS_LISTED does.
 };
 // For a raw disk. It sets both ends to those of the first run of pages from `end` on that hold anything but zeros.
 struct simclock_data {

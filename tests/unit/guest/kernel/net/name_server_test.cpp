@@ -20,7 +20,7 @@ class NameServerTest : public ::testing::Test {
   }
 
   std::string ask(const char* name, int type) {
-    const Bytes reply = server_.answer(book_, 0, query(name, type), 1).value_or(Bytes{});
+    const Bytes reply = server_.answer(book_, is_listed_, {0, query(name, type)}, 1).value_or(Bytes{});
     ns_msg message;
     ns_rr record;
     if (ns_initparse(reply.data(), static_cast<int>(reply.size()), &message) != 0) {
@@ -38,6 +38,7 @@ class NameServerTest : public ::testing::Test {
   }
 
   guest::NameBook book_{{{{"db0"}, {{0x0a000001}, {0x0a000007}}}, {{"Web"}, {{0x0a000102}}}}};
+  guest::NameBook::IsListed is_listed_ = [](GuestId) { return true; };
   NameServer server_{{}, {}};
 };
 
@@ -72,17 +73,41 @@ TEST_F(NameServerTest, GivesAsManyOfASharedNamesAddressesAsFit) {
   for (uint32_t guest = 0; guest < 600; ++guest) {
     guests.push_back({{"db" + std::to_string(guest), "db"}, {{0x0a000001 + guest}}});
   }
-  const Bytes reply = server_.answer(guest::NameBook(guests), 0, query("db", ns_t_a), 1).value_or(Bytes{});
-  ns_msg message;
-  ASSERT_EQ(ns_initparse(reply.data(), static_cast<int>(reply.size()), &message), 0);
-  EXPECT_LE(reply.size(), NS_PACKETSZ);
-  EXPECT_EQ(ns_msg_count(message, ns_s_an), 30);
+  const Bytes plain = query("db", ns_t_a);
+  const auto extended = [&](uint16_t size) {
+    Bytes message = plain;
+    message[sizeof(HEADER) - 1] = 1;
+    append(message,
+           Bytes{0, 0, ns_t_opt, static_cast<uint8_t>(size >> 8), static_cast<uint8_t>(size), 0, 0, 0, 0, 0, 0});
+    return message;
+  };
+  const auto check = [&](const Bytes& asked, bool is_by_tcp, size_t most_bytes, int addresses) {
+    const Bytes reply = server_.answer(guest::NameBook(guests), is_listed_, {0, asked, is_by_tcp}, 1).value_or(Bytes{});
+    ns_msg message;
+    ASSERT_EQ(ns_initparse(reply.data(), static_cast<int>(reply.size()), &message), 0);
+    EXPECT_LE(reply.size(), most_bytes);
+    EXPECT_EQ(ns_msg_count(message, ns_s_an), addresses);
+    EXPECT_EQ(ns_msg_count(message, ns_s_ar), asked == plain ? 0 : 1);
+    EXPECT_EQ(ns_msg_getflag(message, ns_f_tc) != 0, addresses < 600);
+  };
+  check(plain, false, NS_PACKETSZ, 30);
+  check(extended(100), false, NS_PACKETSZ, 30);
+  check(extended(1232), false, 1232, 75);
+  check(extended(16384), false, 16384, 600);
+  check(plain, true, NS_MAXMSG, 600);
+}
+
+TEST_F(NameServerTest, ForgetsAGuestThatIsNotListedUnlessThatOneAsks) {
+  is_listed_ = [](GuestId) { return false; };
+  EXPECT_EQ(ask("web", ns_t_a), "no such name");
+  EXPECT_EQ(ask("2.1.0.10.in-addr.arpa", ns_t_ptr), "no such name");
+  EXPECT_EQ(ask("db0", ns_t_a), "10.0.0.1");
 }
 
 TEST_F(NameServerTest, ACutQuestionGetsAFormatError) {
   const Bytes whole = query("db0", ns_t_a);
   for (size_t size = 0; size < whole.size(); ++size) {
-    const std::optional<Bytes> reply = server_.answer(book_, 0, ByteView(whole).first(size), 1);
+    const std::optional<Bytes> reply = server_.answer(book_, is_listed_, {0, ByteView(whole).first(size)}, 1);
     ASSERT_EQ(reply.has_value(), size >= sizeof(HEADER));
     EXPECT_TRUE(!reply || load<HEADER>(reply->data()).rcode == ns_r_formerr);
   }
