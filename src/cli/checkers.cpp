@@ -152,7 +152,7 @@ void run_pending_checks(Summary& summary, const std::filesystem::path& results,
   }
   // `collect` may have written the summary meanwhile.
   cluster::ResultsFolder folder(results);
-  folder.lock();
+  folder.lock_again();
   std::optional<Summary> latest = folder.summary();
   if (!latest || latest->run != summary.run || latest->digest != summary.digest) {
     throw std::runtime_error(fmt::format("{} no longer holds the run that was checked", results.string()));

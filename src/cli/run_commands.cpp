@@ -17,12 +17,14 @@
 #include "cli/state_options.h"
 #include "cli/study_commands.h"
 #include "cluster/coordinator/commands.h"
+#include "cluster/coordinator/contact.h"
 #include "cluster/detached/detaching.h"
 #include "cluster/detached/onlooker.h"
 #include "cluster/results/results_folder.h"
 #include "records/analysis/shadow_layout.h"
 #include "scenario/document/input_log.h"
 #include "scenario/units.h"
+#include "study/blamed_hosts.h"
 
 namespace simclock::cli {
 namespace {
@@ -201,9 +203,16 @@ void run(const RunOptions& options, const CLI::App& command) {
         enter_in_study(study_folder, options.scenario.file, inputs, setup.fingerprints, setup.traits);
       };
     }
-    cluster::Summary summary = start_run(invocation, id, scenario, settings, options.hosts.hosts);
-    deliver_state(summary, out);
-    return summary;
+    try {
+      cluster::Summary summary = start_run(invocation, id, scenario, settings, options.hosts.hosts);
+      deliver_state(summary, out);
+      return summary;
+    } catch (const cluster::HostsRefused& refusal) {
+      if (options.is_of_study) {
+        study::note_blamed_hosts(out, refusal.problems);
+      }
+      throw;
+    }
   });
 }
 

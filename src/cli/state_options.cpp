@@ -69,7 +69,7 @@ void StateOptions::apply(cluster::Invocation& invocation) const {
 void deliver_state(cluster::Summary summary, const fs::path& results) {
   if (summary.holds_state && !summary.state_folder.empty()) {
     cluster::ResultsFolder folder(results);
-    folder.lock();
+    folder.lock_again();
     cluster::link_warm_up(results, std::exchange(summary.state_folder, {}));
     folder.write(summary);
   }

@@ -54,6 +54,17 @@ void print_wall_time(const cluster::WallTimeUse& use, std::string_view which) {
   }
 }
 
+// With the figures of the summary, which is what `run` printed.
+std::string describe_result(const cluster::Summary& summary) {
+  const auto reached = std::chrono::round<Duration>(std::chrono::duration<double>(summary.virtual_seconds));
+  return describe_progress({.wall_seconds = summary.wall_seconds,
+                            .virtual_ns = reached.count(),
+                            .saved_until_ns = summary.saved_until_ns,
+                            .packets = summary.packets.sent,
+                            .activity = "reached"},
+                           {}, summary);
+}
+
 void print_status(const std::filesystem::path& results) {
   if (const auto study = study::Study::read(results)) {
     return print_study_status(*study, results);
@@ -77,12 +88,12 @@ void print_status(const std::filesystem::path& results) {
       recent.back().activity = "reached";
       recent.back().held_by_host = recent.back().note = "";
     }
-    fmt::print("{}\n", describe_progress(recent.back(), recent.front(), *summary));
+    const bool has_concluded = summary->status != "running";
+    fmt::print("{}\n", has_concluded ? describe_result(*summary) : describe_progress(recent.back(), live ? recent.front() : cluster::ProgressLine{}, *summary));
     cluster::WallTimeUse lately;
     for (const cluster::ProgressLine& line : recent) {
       lately.add(line.wall_time);
     }
-    const bool has_concluded = summary->status != "running";
     print_wall_time(has_concluded ? folder.usage().wall_time : lately, has_concluded ? "Its" : "The last");
     if (live && summary->hosts > 1) {
       print_holdups(recent);

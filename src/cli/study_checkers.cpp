@@ -80,7 +80,7 @@ bool StudyCheckers::may_have_changed() const { return look_at_files() != written
 
 void StudyCheckers::take_verdicts_back(const fs::path& results) const {
   cluster::ResultsFolder folder(results);
-  folder.lock();
+  folder.lock_again();
   Summary summary = folder.summary().value();
   for (auto& [name, check] : summary.checks) {
     if (std::optional<verdict::Checker> command = check.pending ? check.pending : check.made_by) {

@@ -69,7 +69,7 @@ class BookedLane final : public StudyLane {
     return std::ranges::all_of(cores_, [&](const auto& each) { return hosts_[each.first].is_up; });
   }
 
-  bool is_worth_another_try(std::string_view refusal, size_t earlier_refusals) override {
+  bool is_worth_another_try(const cluster::ProblemsByAddress& problems, size_t earlier_refusals) override {
     // A run that goes on has no choice of hosts.
     if (arguments.empty() || earlier_refusals >= hosts_.size() + kMostRefusals) {
       return false;
@@ -77,8 +77,8 @@ class BookedLane final : public StudyLane {
     book();
     std::map<HostId, std::string_view> blamed;
     for (const auto& [host, cores] : cores_) {
-      if (const auto why = blame_in(refusal, addresses_[host])) {
-        blamed[host] = *why;
+      if (const auto found = problems.find(addresses_[host].text()); found != problems.end()) {
+        blamed[host] = found->second;
       }
     }
     // If all are blamed, as when none has its program, the fault is likelier to be the run's.

@@ -56,8 +56,8 @@ class MachineLanes final : public Lanes {
     }
     ~Share() override { lanes_.free_.push_back(taken_); }
 
-    bool is_worth_another_try(std::string_view refusal, size_t earlier_refusals) override {
-      return lanes_.take_refusal(refusal, earlier_refusals);
+    bool is_worth_another_try(const cluster::ProblemsByAddress& problems, size_t earlier_refusals) override {
+      return lanes_.take_refusal(problems, earlier_refusals);
     }
 
    private:
@@ -65,9 +65,9 @@ class MachineLanes final : public Lanes {
     cpu_set_t taken_;
   };
 
-  bool take_refusal(std::string_view refusal, size_t earlier_refusals) {
+  bool take_refusal(const cluster::ProblemsByAddress& problems, size_t earlier_refusals) {
     const size_t blamed =
-        std::ranges::count_if(cluster_, [&](const auto& host) { return blame_in(refusal, host).has_value(); });
+        std::ranges::count_if(cluster_, [&](const auto& host) { return problems.contains(host.text()); });
     // If all are blamed, the fault is likelier to be the run's.
     if (blamed == 0 || blamed == cluster_.size()) {
       return blamed > 0 && earlier_refusals == 0;

@@ -26,6 +26,7 @@
 #include "records/format/interval.h"
 #include "records/store/folder_tree.h"
 #include "scenario/units.h"
+#include "study/blamed_hosts.h"
 #include "study/branches.h"
 #include "study/false_starts.h"
 #include "study/inputs.h"
@@ -304,6 +305,7 @@ class StudyRunner {
       fchmod(log.get(), S_IRUSR | S_IWUSR);  // It may be from an earlier release, or on a file system without modes.
     }
     const uint64_t log_begins = lseek(log.get(), 0, SEEK_END);
+    take_blamed_hosts(results);  // Of a study that was killed.
     const pid_t pid =
         start_child({.arguments = command_for(warms != nullptr ? warms->plan->points.front() : point, results, *lane),
                      .descriptors = {STDIN_FILENO, log.get(), log.get(), folder_.descriptor()},
@@ -319,6 +321,7 @@ class StudyRunner {
     const Point& point = *launch.point;
     const std::string log = read_file(log_of(results_of(point)));
     const std::string words = log.substr(std::min(launch.log_begins, log.size()));
+    const cluster::ProblemsByAddress blamed = take_blamed_hosts(results_of(point));
     Refusals& refusals = refusals_[&point];
     if (is_stopping_) {
       return false;
@@ -329,7 +332,7 @@ class StudyRunner {
       start_no_more(changed->string() + " has changed");
       return false;
     }
-    if (launch.lane->is_worth_another_try(words, refusals.count++)) {
+    if (launch.lane->is_worth_another_try(blamed, refusals.count++)) {
       waiting_.push_front(&point);
       return false;
     }
@@ -348,6 +351,7 @@ class StudyRunner {
     }
     if (launch.warms != nullptr) {
       // If it has failed, its runs begin at the start, and show why.
+      take_blamed_hosts(launch.warms->results);
       launch.warms->state = SharedPast::State::kOver;
       return true;
     }

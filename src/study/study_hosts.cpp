@@ -17,16 +17,6 @@ constexpr Duration kLongestRest = 5min;
 
 }  // namespace
 
-std::optional<std::string_view> blame_in(std::string_view refusal, const scenario::HostAddress& host) {
-  const std::string mention = fmt::format("({}): ", host.text());
-  const size_t at = refusal.find(mention);
-  if (at == std::string_view::npos) {
-    return std::nullopt;
-  }
-  refusal.remove_prefix(at + mention.size());
-  return refusal.substr(0, refusal.find('\n'));
-}
-
 void StudyHost::lose(std::string why) {
   is_up = false;
   problem = std::move(why);

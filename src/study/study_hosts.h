@@ -11,9 +11,6 @@
 
 namespace simclock::study {
 
-// What a run's refusal says is wrong with this host, if anything.
-std::optional<std::string_view> blame_in(std::string_view refusal, const scenario::HostAddress& host);
-
 struct StudyHost {
   cluster::Capacity capacity;  // Its share of its machine's. It has no cores until it has answered.
   uint64_t instance = 0;

@@ -102,7 +102,7 @@ void HostedRun::remove_checkpoints() {
 void HostedRun::release() {
   const std::scoped_lock lock(mutex_);
   if (const DiskWait waiting(store_.folder()); vote_file_.vote().accepted && !work_) {
-    vote_file_.release();
+    vote_file_.release_as_given_up();
     discard_all_pieces();
   }
 }
@@ -154,6 +154,7 @@ Seat HostedRun::seat() {
     vote_file_.void_if_tampered();
   }
   Seat seat{vote_file_.host(), outline_of(vote_file_.vote()), vote_file_.is_released(), work_ != nullptr};
+  seat.is_given_up = vote_file_.is_given_up();
   seat.may_be_old = seat.vote.version() != last_accepted_;
   lock = std::unique_lock(callers_mutex_);
   seat.serves_command = serves_command();

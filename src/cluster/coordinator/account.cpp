@@ -71,6 +71,12 @@ bool add_warning(Summary& summary, const std::string& warning) {
   return is_new;
 }
 
+void add_finding(Summary& summary, const std::string& finding) {
+  if (add_warning(summary, finding)) {
+    summary.rechecked.push_back(finding);
+  }
+}
+
 void describe_scenario(Summary& summary, const scenario::Scenario& scenario) {
   summary.guests = scenario.guests.size();
   summary.routers = scenario.network.routers.size();
@@ -168,15 +174,12 @@ void describe_metrics(Summary& summary, const scenario::Scenario& scenario, cons
   const bool is_only_copy =
       !measurements.figures.empty() && records::has_figures_of_old_release(records::SavedRun(results));
   std::erase_if(summary.metrics, [&](const auto& metric) { return !measurements.figures.contains(metric.first); });
-  std::erase_if(summary.warnings, [](const std::string& warning) {
-    return warning.starts_with("the metric ") && warning.find(kStays) != std::string::npos;
-  });
   bool has_other_figure = false;
   for (const auto& [name, value] : measurements.figures) {
     Summary::Figure& figure = summary.metrics.try_emplace(name, Summary::Figure{value}).first->second;
     if (is_only_copy && std::isfinite(figure.value) && figure.value != value) {
       has_other_figure = true;
-      add_warning(summary, fmt::format("the metric {} {} {}", name, kStays,
+      add_finding(summary, fmt::format("the metric {} {} {}", name, kStays,
                                        std::isfinite(value) ? fmt::to_string(value) : "null"));
     } else {
       const auto whole = measurements.wholes.find(name);

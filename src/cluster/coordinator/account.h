@@ -13,6 +13,8 @@ Verdict failure_by(const std::exception& error);
 
 // Returns whether it is new.
 bool add_warning(Summary& summary, const std::string& warning);
+// A warning that holds only until the next `collect` has looked again.
+void add_finding(Summary& summary, const std::string& finding);
 void describe_scenario(Summary& summary, const scenario::Scenario& scenario);
 void describe_shown(Summary& summary, const Shown& shown);
 // The one place that says how many copies there are. `count` is missing while they have not been counted.

@@ -23,21 +23,27 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// How each of this command's own findings begins. They hold only until the next `collect` has looked again.
-constexpr std::string_view kMoreWasSaved = "more was saved than this, but ";
-constexpr const char* kHostsWereLeftOut =
-    "the folder has more than the hosts that answer, which were left out of the run";
-constexpr std::string_view kNoEventsOrMetrics = "the events and metrics could not be taken: ";
-
 void take_back_findings(Summary& summary) {
   if (!summary.ended && summary.cause == FailureCause::kLostRecords) {
     summary.status = "running";
     summary.cause = FailureCause::kOther;
   }
-  std::erase_if(summary.warnings, [](const std::string& warning) {
-    return warning.starts_with(kRecordsWereSavedUntil) || warning.starts_with(kMoreWasSaved) ||
-           warning.starts_with(kNoEventsOrMetrics) || warning == kHostsWereLeftOut;
-  });
+  for (const std::string& finding : std::exchange(summary.rechecked, {})) {
+    std::erase(summary.warnings, finding);
+  }
+}
+
+// It may have been that of a `resume` which never took the run, or of a coordinator that another has followed.
+void take_back_outlived_failure(Summary& summary, const Ledger& newest, const std::vector<Contact>& contacts) {
+  std::map<HostId, Vote> at_work = votes_of(contacts);
+  std::erase_if(at_work, [&](const auto& each) { return !contacts[each.first].facts.is_at_work; });
+  const bool has_gone_on = newest.custody.is_with_hosts() || !lacking_quorum(newest, at_work, Candidate::kIncumbent) ||
+                           newest.version.epoch.number > summary.epoch;
+  if (summary.status == "failed" && !summary.ended && has_gone_on) {
+    summary.status = "running";
+    summary.cause = FailureCause::kOther;
+    summary.detached = newest.custody.is_with_hosts();
+  }
 }
 
 // What seems lost may be sound on a host that could not be asked.
@@ -127,7 +133,7 @@ std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger,
   }
   summary.status = "failed";
   summary.cause = FailureCause::kLostRecords;
-  summary.reason = fmt::format("{}{}, but reach only {} now{}", kRecordsWereSavedUntil,
+  summary.reason = fmt::format("records were saved until {}, but reach only {} now{}",
                                scenario::format_duration(promised.time_since_epoch()),
                                scenario::format_duration(shown.until.time_since_epoch()), loss);
   return summary.reason;
@@ -267,11 +273,13 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   const auto conflict = gatherer.conflict_with(ledger);
   if (const auto forgotten = find_forgotten_records(ledger, summary); !conflict && !forgotten) {
     take_back_findings(summary);
+    take_back_outlived_failure(summary, site.ledger(), contacts);
   } else {
     // The folder has all that these hosts do, and more.
     const bool were_left_out = lacking_quorum(ledger, votes) && gatherer.has_each_epoch_of(ledger);
-    const std::string finding = conflict && !were_left_out ? *conflict : forgotten.value_or(kHostsWereLeftOut);
-    add_warning(summary, finding);
+    const bool has_parted = conflict && !were_left_out;
+    const std::string finding = has_parted ? *conflict : forgotten.value_or("the folder has more than the hosts that answer, which were left out of the run");
+    has_parted ? void(add_warning(summary, finding)) : add_finding(summary, finding);
     // Two hosts that were not asked may have it all.
     if (answering_hosts(contacts).size() + 2 > summary.hosts) {
       describe_lack_of_copies(summary);
@@ -306,7 +314,7 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
     if (!failure) {
       throw;
     }
-    add_warning(summary, fmt::format("{}{}", kNoEventsOrMetrics, error.what()));
+    add_finding(summary, fmt::format("the events and metrics could not be taken: {}", error.what()));
   }
   const auto survey = survey_copies(ledger, setup, site.address_book(), contacts);
   describe_copies(summary, ledger, survey ? std::optional(survey->count) : std::nullopt);
@@ -315,7 +323,7 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   }
   if (!is_proven_twice && summary.saved_until_ns > before.saved_until_ns) {
     describe_lack_of_copies(summary);
-    add_warning(
+    add_finding(
         summary,
         "only one host that answers can prove the last of these records saved; collect again once another is back");
   }
@@ -323,8 +331,8 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
     const std::string loss = log_of_other_history ? "the run has two histories, and of the other, " +
                                                         describe_lost_file(*log_of_other_history)
                                                   : describe_lost_file(kLastLedger);
-    failure = std::string(kMoreWasSaved) + with_absent_hosts(loss, site.address_book(), contacts);
-    add_warning(summary, *failure);
+    failure = "more was saved than this, but " + with_absent_hosts(loss, site.address_book(), contacts);
+    add_finding(summary, *failure);
   }
   if (const auto other = find_other_history(ledger, votes, is_repeatable(setup.scenario))) {
     add_warning(summary, other->text);

@@ -67,13 +67,22 @@ Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& si
   }
   Reporter reporter(folder, setup.setup.scenario, std::move(summary), site.host_entries(beginning.hosts),
                     invocation.observer, invocation.began);
+  reporter.note_rival(beginning.rival_saved_until);
   gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, &setup.sent));
-  keep_setup(folder, setup.bytes);
-  Coordinator coordinator(site.address_book(), setup, plan_source, gatherer, reporter, beginning);
-  Summary last = coordinator.run(std::move(beginning), [&] {
-    site.reap();
-    return invocation.interrupts();
-  });
+  Summary last;
+  try {
+    keep_setup(folder, setup.bytes);
+    Coordinator coordinator(site.address_book(), setup, plan_source, gatherer, reporter, beginning);
+    last = coordinator.run(std::move(beginning), [&] {
+      site.reap();
+      return invocation.interrupts();
+    });
+  } catch (const OutdatedSurvey&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    reporter.note_failure(error.what());
+    throw;
+  }
   if (last.status == "interrupted" && at_ns(last.checkpoint_ns) == setup.setup.settings.stop_at) {
     last.holds_state = true;
     last.reason.clear();
@@ -213,8 +222,10 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
                           !resumption.as_new_run);
   if (resumption.is_by_deputy) {
     gatherer.keep_only_spare_copy();
-  } else if (!resumption.as_new_run && !invocation.detaches && is_repeatable(setup.setup.scenario)) {
+  } else if (!resumption.as_new_run && is_repeatable(setup.setup.scenario)) {
     for (const auto& [host, problem] : hosts_of_broken_history(surveyed, gatherer)) {
+      const Vote& vote = surveyed[host].facts.vote;
+      beginning.rival_saved_until = std::max({beginning.rival_saved_until.value_or(kStart), vote.ledger().saved_until, vote.confirmed_until});
       surveyed[host] = {.problem = problem};
       beginning.contacts[host].reject(problem);
     }

@@ -29,7 +29,6 @@ struct Invocation {
   std::optional<AddressBook> hosts;  // Of a run that exists, in place of those in the cluster file.
   // For a replay: the scenario's files as they once were.
   const std::vector<BundleEntry>* bundle = nullptr;
-  bool detaches = false;
 };
 
 // As summary.json gives a build's id.

@@ -270,6 +270,15 @@ void enlist(Contact& contact, Join join, const SetupFile& setup, const std::func
   }
 }
 
+HostsRefused::HostsRefused(const AddressBook& address_book, const std::vector<Contact>& contacts)
+    : InputError(list_problems(address_book, contacts)) {
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    if (!contacts[host].channel) {
+      problems[address_book.addresses[host].text()] = contacts[host].problem;
+    }
+  }
+}
+
 std::string list_problems(const AddressBook& address_book, const std::vector<Contact>& contacts) {
   std::vector<std::string> lines;
   for (HostId host = 0; host < contacts.size(); ++host) {

@@ -3,11 +3,13 @@
 // The first words with an agent: what it is like, whether it will do, and making it a host of the run.
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/error.h"
 #include "cluster/coordinator/sent_sources.h"
 #include "cluster/protocol/host_table.h"
 #include "cluster/store/setup.h"
@@ -76,6 +78,14 @@ std::optional<std::string> objection(const Facts& facts, const Setup& setup);
 // on failure. `gives_up` is told for how long the host's disk has stood still, whenever it has.
 void enlist(Contact& contact, Join join, const SetupFile& setup, const std::function<bool(Duration)>& gives_up,
             const std::stop_token& stop = {});
+
+// Hosts will not do for a new run.
+class HostsRefused : public InputError {
+ public:
+  HostsRefused(const AddressBook& address_book, const std::vector<Contact>& contacts);
+
+  std::map<std::string, std::string> problems;  // By address.
+};
 
 // "host1 (rack1-b:7400): ..." for each host with a problem, one a line.
 std::string list_problems(const AddressBook& address_book, const std::vector<Contact>& contacts);

@@ -219,7 +219,7 @@ void Coordinator::connect(Beginning& beginning) {
   // The hosts have passed their checks, so one that fails now is left out, as it would be later.
   if (beginning.is_new_run &&
       std::ranges::none_of(contacts, [](const Contact& each) { return each.channel != nullptr; })) {
-    throw InputError(list_problems(address_book_, contacts));
+    throw HostsRefused(address_book_, contacts);
   }
   leader_.tick(WallClock::now());
   for (HostId host = 0; host < contacts.size(); ++host) {

@@ -55,9 +55,9 @@ std::optional<std::string> find_forgotten_records(const Ledger& ledger, const Su
     return std::nullopt;
   }
   return fmt::format(
-      "{}{}, but the hosts that answer know of them only until {}: they were left out of the "
+      "records were saved until {}, but the hosts that answer know of them only until {}: they were left out of the "
       "run, or their disks were rolled back",
-      kRecordsWereSavedUntil, summary.ended ? "the end" : scenario::format_duration(Duration(summary.saved_until_ns)),
+      summary.ended ? "the end" : scenario::format_duration(Duration(summary.saved_until_ns)),
       scenario::format_duration(ledger.shown_until.time_since_epoch()));
 }
 

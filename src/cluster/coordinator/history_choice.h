@@ -12,9 +12,6 @@
 
 namespace simclock::cluster {
 
-// Begins each report that the hosts give less than that.
-inline constexpr std::string_view kRecordsWereSavedUntil = "records were saved until ";
-
 // The newest that goes on from the folder's records; failing that, the newest.
 std::optional<History> choose_history(const std::map<HostId, Vote>& votes, const RecordGatherer& gatherer);
 

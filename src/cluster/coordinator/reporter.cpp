@@ -33,7 +33,7 @@ Summary with_outcome(Summary summary, const Outcome& outcome, const scenario::Sc
 
 // What the time between two lines went on, unless the workers' own tasks tell that.
 std::optional<Task> task_of_whole_run(const ProgressLine& from, const ProgressLine& to) {
-  const bool awaits_a_host = !to.note.empty() && to.held_by_guest.empty() && !to.note.starts_with(kInterrupted);
+  const bool awaits_a_host = !to.note.empty() && to.held_by_guest.empty() && !to.is_interrupted;
   if (awaits_a_host || to.activity == "recovering") {
     return Task::kRecovering;
   }
@@ -71,8 +71,21 @@ Reporter::Reporter(ResultsFolder& folder, const scenario::Scenario& scenario, Su
   summary_.hosts = hosts_.size();
   summary_.machines_with_copies = summary_.cluster_file.empty() ? 1 : summary_.machines_with_copies;
   describe_scenario(summary_, scenario_);
-  write_summary_in_background();
+  // The summary must not say "running" unless there is room to say more.
   folder_.reserve_space();
+  write_summary_in_background();
+}
+
+void Reporter::note_failure(const std::string& reason) try {
+  summary_written_ = {};
+  if (summary_.status == "running") {
+    summary_.status = "failed";
+    summary_.reason = reason;
+    folder_.release_reserve();
+    folder_.write(summary_);
+  }
+} catch (const std::runtime_error&) {
+  return;  // The first failure is the one to report.
 }
 
 void Reporter::on_joined(HostId host, const ListedHost& listed, const Facts& facts) {
@@ -254,6 +267,7 @@ ProgressLine Reporter::describe_now(const Leader& leader) const {
   }
   blame(line, leader);
   if (leader.is_interrupted() && !leader.verdict()) {
+    line.is_interrupted = true;
     line.note = kInterrupted + (line.note.empty() ? "" : "; " + line.note);
   }
   return line;
@@ -265,7 +279,8 @@ Duration Reporter::time_to_next_line() const {
 }
 
 void Reporter::tick(const Leader& leader) {
-  if (shown_ledger_ && leader.driver() != nullptr && leader.driver()->has_committed() && leader.driver()->repaired()) {
+  if (shown_ledger_ && leader.driver() != nullptr && leader.driver()->has_committed() && leader.driver()->repaired() &&
+      (!rival_saved_until_ || shown_ledger_->saved_until > *rival_saved_until_)) {
     observer_.on_repaired();
   }
   const bool new_interval =

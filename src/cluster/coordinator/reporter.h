@@ -38,6 +38,10 @@ class Reporter {
   void on_rack(HostId host, const std::string& rack);
   void on_drained(HostId host, bool for_good);
   void warn(const std::string& warning);
+  // Another history has been saved so far. The hosts would choose that one, so on_repaired waits until it is passed.
+  void note_rival(std::optional<Instant> saved_until) { rival_saved_until_ = saved_until; }
+  // In place of conclude, if the command ends by an exception.
+  void note_failure(const std::string& reason);
   // Also tells the user now, unless the summary has it already.
   void warn_at_once(const std::string& warning);
   // The folder is that run's from here on. Returns once that is on disk.
@@ -79,6 +83,7 @@ class Reporter {
   WallTimeUse wall_time_;
   WallTimeUse untold_wall_time_;  // The part of that which is in no line yet.
   bool summary_is_stale_ = true;
+  std::optional<Instant> rival_saved_until_;
   std::optional<Ledger> shown_ledger_;
   Instant shown_end_ = kNever;
   std::optional<Outcome> outcome_;

@@ -221,7 +221,7 @@ std::optional<History> choose_seed(const Remains& remains, const std::optional<H
       throw CannotResume(*forgotten + ". With `cpu: measured` they cannot be recorded again", Remedy::kOtherCoordinator,
                          FailureCause::kLostRecords);
     }
-    add_warning(summary, *forgotten + ". The run goes back, and records them again");
+    add_finding(summary, *forgotten + ". The run goes back, and records them again");
   }
   if (!as_new_run) {
     return std::nullopt;

@@ -193,8 +193,8 @@ std::pair<Setup, std::vector<Contact>> Site::survey_for_new_run(const scenario::
       contact.reject(*why);
     }
   }
-  if (const std::string problems = list_problems(address_book_, result.second); !problems.empty()) {
-    throw InputError(problems);
+  if (!std::ranges::all_of(result.second, [](const Contact& each) { return each.channel != nullptr; })) {
+    throw HostsRefused(address_book_, result.second);
   }
   return result;
 }

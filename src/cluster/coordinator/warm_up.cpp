@@ -303,7 +303,7 @@ std::optional<WarmStart> adopt_warm_up(const Invocation& invocation, const fs::p
 
 void link_warm_up(const fs::path& state, const fs::path& folder) {
   ResultsFolder copy(folder);
-  copy.lock();
+  copy.lock_again();
   Summary summary = ResultsFolder(state).summary().value();
   summary.state_folder.clear();
   if (const auto other = copy.summary(); other && other->run != summary.run) {

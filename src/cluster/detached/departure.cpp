@@ -115,7 +115,11 @@ class Departure {
     if (is_released) {
       agent_.note_release(run_, seat.vote);
     }
-    return is_released || (is_news && is_finished(newest));
+    // A host that has missed a later `resume` still has the study's word.
+    const bool is_given_up = std::ranges::any_of(found.answers(), [&](const auto& each) {
+      return each.second.seat.is_given_up && each.second.seat.vote.promised >= newest.version.epoch;
+    });
+    return is_released || is_given_up || (is_news && is_finished(newest));
   }
 
   Agent& agent_;

@@ -30,6 +30,9 @@ void take_over_account(Summary& summary, const std::string& json, bool is_last_w
     summary.status = told.status;
     summary.reason = told.reason;
   }
+  for (const std::string& finding : told.rechecked) {
+    add_finding(summary, finding);
+  }
   for (const std::string& warning : told.warnings) {
     add_warning(summary, warning);
   }
@@ -130,7 +133,7 @@ class Mirror {
     may_lack_records_ = true;
     describe_lack_of_copies(summary_);
     if (!std::exchange(has_warned_, true)) {
-      add_warning(summary_, finding.what());
+      add_finding(summary_, finding.what());
       invocation_.observer.on_news(finding.what());
     }
   }
@@ -196,7 +199,6 @@ Summary detach_run(Invocation invocation, const std::function<Summary(const Invo
   bool has_committed = false;
   bool may_leave = false;
   const std::function<int()> by_user = invocation.interrupts;
-  invocation.detaches = true;
   invocation.observer.on_commit = [&] { has_committed = true; };
   invocation.observer.on_repaired = [&] { may_leave = true; };
   invocation.interrupts = [&] { return may_leave && by_user() == 0 ? kInterruptsToEndAtOnce : by_user(); };
@@ -206,7 +208,7 @@ Summary detach_run(Invocation invocation, const std::function<Summary(const Invo
     return summary;
   }
   ResultsFolder folder(invocation.results);
-  folder.lock();
+  folder.lock_again();
   Onlooker onlooker(summary.cluster_file, folder.path(), summary.run);
   leave_to_hosts(onlooker, summary);
   if (!summary.ended) {

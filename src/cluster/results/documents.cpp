@@ -103,7 +103,7 @@ SIMCLOCK_JSON_KEYS(Summary::Flip, at_ns, guest, file, offset, bit)
 SIMCLOCK_JSON_KEYS(Summary::Recovery, lost, cause, at_ns, resumed_from_ns, wall_seconds, guests_repeated)
 SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_seconds, slowdown, guests, routers,
                    hosts, packets, lateness_ns, tcp, messages_between_hosts, saved_until_ns, copies,
-                   machines_with_copies, recoveries, warnings, metrics, events, corrupted, missed_events,
+                   machines_with_copies, recoveries, warnings, rechecked, metrics, events, corrupted, missed_events,
                    events_after_end, ended, duration_ns, checkpoint_ns, epoch, build, cluster_file, detached,
                    coordinator, verdict, checks, holds_state, state_folder, cluster_file_is_hint, cause, study_mark)
 SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid, rack, added)
@@ -114,6 +114,29 @@ SIMCLOCK_JSON_KEYS(Usage::Guest, name, system_calls, tcp_retransmits, tcp_timeou
                    chores)
 SIMCLOCK_JSON_KEYS(Usage::Host, name, waited_seconds, held_back_seconds, peak_memory_bytes)
 SIMCLOCK_JSON_KEYS(Usage, guests, hosts, wall_time)
+
+namespace {
+
+// Their words are all that shows it, and those can no longer change.
+void add_what_earlier_releases_left_out(Summary& summary) {
+  constexpr std::string_view kLostRecords = "records were saved until ";
+  // Up to 0.11.0.
+  if (summary.cause == FailureCause::kOther && summary.reason.starts_with(kLostRecords)) {
+    summary.cause = FailureCause::kLostRecords;
+  }
+  // Up to 0.13.0.
+  const auto was_rechecked = [&](const std::string& warning) {
+    return warning.starts_with(kLostRecords) || warning.starts_with("more was saved than this, but ") ||
+           warning.starts_with("the events and metrics could not be taken: ") ||
+           warning.starts_with("the folder has more than the hosts that answer") ||
+           (warning.starts_with("the metric ") && warning.find("stays as it was first taken") != std::string::npos);
+  };
+  if (summary.rechecked.empty()) {
+    std::ranges::copy_if(summary.warnings, std::back_inserter(summary.rechecked), was_rechecked);
+  }
+}
+
+}  // namespace
 
 template <class Document>
 std::string to_json_text(const Document& document, int indent) {
@@ -128,6 +151,9 @@ std::string to_json_text(const Document& document, int indent) {
   if constexpr (std::is_same_v<Document, Summary>) {
     if (document.missed_events < 0) {
       json.erase("missed_events");
+    }
+    if (document.rechecked.empty()) {
+      json.erase("rechecked");
     }
     if (document.state_folder.empty()) {
       json.erase("state_folder");
@@ -164,10 +190,7 @@ Document from_json_text(const std::string& text, const std::string& file) {
   try {
     auto document = nlohmann::json::parse(text).get<Document>();
     if constexpr (std::is_same_v<Document, Summary>) {
-      // Releases up to 0.11.0 wrote no cause.
-      if (document.cause == FailureCause::kOther && document.reason.starts_with("records were saved until ")) {
-        document.cause = FailureCause::kLostRecords;
-      }
+      add_what_earlier_releases_left_out(document);
     }
     return document;
   } catch (const nlohmann::json::exception& error) {
@@ -183,5 +206,6 @@ SIMCLOCK_DOCUMENT(Summary);
 SIMCLOCK_DOCUMENT(std::vector<HostEntry>);
 SIMCLOCK_DOCUMENT(ProgressLine);
 SIMCLOCK_DOCUMENT(Usage);
+SIMCLOCK_DOCUMENT(ProblemsByAddress);
 
 }  // namespace simclock::cluster

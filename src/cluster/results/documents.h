@@ -78,6 +78,7 @@ struct Summary {
   uint32_t machines_with_copies = 0;  // The fewest that hold any part of the results; 0 if that is not known.
   std::vector<Recovery> recoveries;
   std::vector<std::string> warnings;
+  std::vector<std::string> rechecked;  // Those that hold only until `collect` looks again. Left out if empty.
   std::map<std::string, Figure> metrics;
   std::string verdict;  // Both are left out unless the scenario has checks, and the run has completed or failed.
   std::map<std::string, verdict::Finding> checks;
@@ -137,6 +138,7 @@ struct ProgressLine {
   std::string held_by_guest;
   std::string note;       // For people: what is amiss, if anything.
   WallTimeUse wall_time;  // Since the last line that has it. Left out if empty.
+  bool is_interrupted = false;  // This is not written.
 };
 
 // usage.json
@@ -162,7 +164,10 @@ struct Usage {
   WallTimeUse wall_time;
 };
 
-// For the four documents above; hosts.json is a vector. `indent` -1 gives one line.
+// Why hosts could not begin a run. A study's run leaves this beside its folder, for the study.
+using ProblemsByAddress = std::map<std::string, std::string>;
+
+// For the documents above; hosts.json is a vector. `indent` -1 gives one line.
 template <class Document>
 std::string to_json_text(const Document& document, int indent = 2);
 

@@ -8,6 +8,7 @@
 #include <array>
 #include <climits>
 #include <fstream>
+#include <functional>
 #include <sstream>
 
 #include "base/anchored.h"
@@ -95,15 +96,18 @@ bool has_no_records(const fs::path& results) {
          read_if_there(results / "records/run.json").find("\"epoch_seconds\":") != std::string::npos;
 }
 
-// Whether a host's folder for a run has neither a setup to resume from, nor any sign of a commit.
-bool is_unfounded(const fs::path& run) {
+// Of a host's folder for a run.
+bool has_no_sign_of_commit(const fs::path& run) {
   const VoteFile vote(run);
-  return !fs::exists(run / kSetupFile) && !fs::exists(run / parity_name(kSetupFile)) && !vote.vote().accepted &&
-         !vote.has_lost_one();
+  return !vote.vote().accepted && !vote.has_lost_one();
 }
 
-// Whether local agents have nothing but the beginnings of that run.
-bool has_only_unfounded(const fs::path& agents, const std::string& run) {
+bool has_setup(const fs::path& run) {
+  return fs::exists(run / kSetupFile) || fs::exists(run / parity_name(kSetupFile));
+}
+
+// Whether local agents have nothing but folders of runs that are `is_unbegun`.
+bool has_only(const fs::path& agents, const std::function<bool(const fs::path&)>& is_unbegun) {
   for (auto entry = fs::recursive_directory_iterator(agents); entry != fs::end(entry); ++entry) {
     const std::string name = entry->path().filename();
     const bool is_folder = fs::is_directory(entry->symlink_status());
@@ -112,7 +116,7 @@ bool has_only_unfounded(const fs::path& agents, const std::string& run) {
     }
     if (!(entry.depth() == 0   ? is_folder && name.starts_with("host")
           : entry.depth() == 1 ? name == (is_folder ? "runs" : kRunsFolderMark)
-                               : is_folder && name == run && is_unfounded(entry->path()))) {
+                               : is_folder && is_unbegun(entry->path()))) {
       return false;
     }
   }
@@ -152,6 +156,10 @@ void ResultsFolder::lock() {
   records::write_again_what_is_unwritten(path_, {kNamesOfRun.begin(), kNamesOfRun.end() - 1});
 }
 
+void ResultsFolder::lock_again() try { lock(); } catch (const InputError& error) {
+  throw std::runtime_error(error.what());
+}
+
 void ResultsFolder::take_lock() try {
   if (std::error_code closed; !fs::exists(path_ / kSummary, closed)) {
     require_room_below(path_);
@@ -188,14 +196,22 @@ bool ResultsFolder::holds_false_start() const try {
   }
   const std::optional<Summary> found = summary();
   if (!found) {
-    return !has(kHosts) && !has(kProgress) && !has(kUsage) && (!has("agents") || is_unused_data(path() / "agents"));
+    // Hosts are given the setup while the first summary is being written, and nothing is proposed before that is there.
+    const auto is_unbegun = [](const fs::path& run) {
+      return has_no_sign_of_commit(run) && stamp_of(run.parent_path().parent_path() / kRunsFolderMark);
+    };
+    return !has(kHosts) && !has(kUsage) && last_progress().virtual_ns == 0 && (!has(kProgress) || has("agents")) &&
+           (!has("agents") || is_unused_data(path() / "agents") || has_only(path() / "agents", is_unbegun));
   }
   if (found->run.empty() || found->ended || found->virtual_seconds > 0 || found->saved_until_ns > 0 ||
       last_progress().saved_until_ns > 0) {
     return false;
   }
+  const auto is_unfounded = [&](const fs::path& run) {
+    return run.filename() == found->run && !has_setup(run) && has_no_sign_of_commit(run);
+  };
   // Once a cluster's hosts have been given guests, that none knows the run may mean that they are other hosts.
-  return found->cluster_file.empty() ? has_only_unfounded(path() / "agents", found->run)
+  return found->cluster_file.empty() ? has_only(path() / "agents", is_unfounded)
                                      : !has(kHosts) && !has("agents");
 } catch (const std::runtime_error&) {
   return false;
@@ -263,7 +279,12 @@ WallTimeUse ResultsFolder::wall_time_until(double wall_seconds) const {
 }
 
 void ResultsFolder::reserve_space() const {
-  posix_fallocate(FileDescriptor::open(path() / kReserve, O_WRONLY | O_CREAT).get(), 0, kReserveBytes);
+  const uint64_t bytes = kReserveBytes + stamp_of(path() / kSummary).value_or(FileStamp{}).size;
+  const auto reserve = FileDescriptor::open(path() / kReserve, O_WRONLY | O_CREAT);
+  if (const int error = posix_fallocate(reserve.get(), 0, static_cast<off_t>(bytes)); error != 0) {
+    release_reserve();
+    throw std::system_error(error, std::generic_category(), "cannot write results to " + path_.string());
+  }
 }
 
 void ResultsFolder::release_reserve() const { unlink(anchored::Path(path() / kReserve).c_str()); }

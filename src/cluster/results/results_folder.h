@@ -24,6 +24,8 @@ class ResultsFolder {
   // what an earlier command's failed sync has left only in memory.
   // Throws InputError if that cannot be done.
   void lock();
+  // The same for a command whose run has begun, so that a failure is no refusal of its input.
+  void lock_again();
 
   // The first name in the folder that a run would write, if any is there. That of the agents' data comes last, and
   // counts only if they have stored something.
@@ -47,7 +49,7 @@ class ResultsFolder {
   // The sum over the lines of progress.jsonl up to that moment.
   [[nodiscard]] WallTimeUse wall_time_until(double wall_seconds) const;
 
-  // Keeps room for the last summary, so that a full disk can still be reported.
+  // Keeps room for the last summary, so that a full disk can still be reported. Throws std::system_error if there is none.
   void reserve_space() const;
   void release_reserve() const;
 

@@ -28,6 +28,7 @@ constexpr const char* kFounderFile = "founder";
 constexpr const char* kReleasedFile = "released";
 constexpr const char* kSetAsideFolder = "set-aside";
 constexpr const char* kSetAsidePrefix = "vote-set-aside-";
+constexpr std::string_view kGivenUp = "given up\n";
 constexpr std::string_view kVoteKind = "SCVOTE\n\n";
 constexpr std::string_view kConfirmedKind = "SCCONFM\n";
 constexpr std::string_view kFounderKind = "SCFOUND\n";
@@ -178,6 +179,10 @@ void VoteFile::set_history_aside(const Ledger& next) const {
 void VoteFile::release() const { write_file_durably(folder_ / kReleasedFile, {}); }
 
 bool VoteFile::is_released() const { return stamp_of(folder_ / kReleasedFile).has_value(); }
+
+void VoteFile::release_as_given_up() const { write_file_durably(folder_ / kReleasedFile, as_view(kGivenUp)); }
+
+bool VoteFile::is_given_up() const { return is_released() && read_if_there(folder_ / kReleasedFile) == kGivenUp; }
 
 void VoteFile::save(HostId host, Vote vote) {
   if (vote.version().epoch != vote_.version().epoch && is_of_other_history(vote_, vote.ledger())) {

@@ -37,6 +37,9 @@ class VoteFile {
   // The run needs nothing of this host, until it next promises anything. Returns once that is on disk.
   void release() const;
   [[nodiscard]] bool is_released() const;
+  // The same, since the run's study has given it up, so that it needs no other host either.
+  void release_as_given_up() const;
+  [[nodiscard]] bool is_given_up() const;
 
   // If the file is not as this object left it, the folder was removed or rolled back: gives up the vote for good, and
   // returns true. But if the folder no longer has that inode, another has taken its path, and that one's vote is left

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/anchored.h"
+#include "base/deferred_signals.h"
 #include "base/error.h"
 #include "base/folders.h"
 #include "base/on_exit.h"
@@ -241,6 +242,10 @@ struct ResultsWriter::State final : RecordVisitor {
           sync_all({unsynced.begin(), unsynced.end()});
           unsynced.clear();
         }
+        std::optional<DeferredSignals> until_tidy;
+        if (with_files != nullptr) {
+          until_tidy.emplace();
+        }
         const OnExit tidy([&] {
           if (with_files != nullptr) {
             clear_asides();
@@ -292,6 +297,7 @@ struct ResultsWriter::State final : RecordVisitor {
     });
     FileUnpacker unpacker(copy_sent);
     replay_files(folder(), manifest, guests.size(), [&](GuestId guest) -> guest::FileSink& {
+      DeferredSignals::throw_if_pending();
       unpacker.use_root(aside(guest));
       return unpacker;
     });
