@@ -89,7 +89,9 @@ void print_status(const std::filesystem::path& results) {
       recent.back().held_by_host = recent.back().note = "";
     }
     const bool has_concluded = summary->status != "running";
-    fmt::print("{}\n", has_concluded ? describe_result(*summary) : describe_progress(recent.back(), live ? recent.front() : cluster::ProgressLine{}, *summary));
+    fmt::print("{}\n", has_concluded ? describe_result(*summary)
+                                     : describe_progress(recent.back(), live ? recent.front() : cluster::ProgressLine{},
+                                                         *summary));
     cluster::WallTimeUse lately;
     for (const cluster::ProgressLine& line : recent) {
       lately.add(line.wall_time);

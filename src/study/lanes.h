@@ -19,8 +19,8 @@ class StudyLane {
  public:
   virtual ~StudyLane() = default;
 
-  // Whether a run that was refused with these problems of its hosts, after so many earlier refusals, may fare better if it is tried
-  // again.
+  // Whether a run that was refused with these problems of its hosts, after so many earlier refusals, may fare better if
+  // it is tried again.
   virtual bool is_worth_another_try(const cluster::ProblemsByAddress& problems, size_t earlier_refusals) = 0;
   // Whether its run has broken off for want of a host that a drain took from it, although the study has others.
   virtual bool has_stranded(const std::filesystem::path& /*results*/) { return false; }

@@ -123,5 +123,25 @@ TEST(Hints, AreLeftInAFolderWhoseResumeFoundNoMajority) {
   });
 }
 
+TEST(Hints, CollectDoesNotKeepTheFailureOfAResumeThatTheRunHasOutlived) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    schedule.guests.intervals = 1000;
+    schedule.guests.time_for_interval = 500ms;
+    const bool is_detached = seed % 2 == 0;
+    Machine* desk = is_detached ? &detach(schedule).machine : (schedule.run(), nullptr);
+    await_saving(schedule, 3);
+    Command& in_vain = schedule.resume(desk);
+    for (const HostId host : {1, 2}) {
+      schedule.cut(in_vain.machine, *schedule.hosts[host]);
+    }
+    ASSERT_EQ(schedule.finish(in_vain).status, "failed");
+    schedule.end_faults();
+    const Summary& collected = schedule.finish(schedule.collect(&in_vain.machine));
+    EXPECT_EQ(collected.reason, "the run had not ended when its records were collected");
+    EXPECT_EQ(collected.detached, is_detached);
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

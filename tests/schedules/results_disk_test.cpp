@@ -115,5 +115,20 @@ TEST(ResultsDisk, ASyncThatFailsOnceTheHostsHaveEndedTheRunIsNotForgotten) {
   });
 }
 
+TEST(ResultsDisk, AResumeThatFindsItFullLeavesNoSummaryThatSaysRunning) {
+  for_each_seed(12, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    schedule.guests.intervals = 400;
+    Command& run = schedule.run();
+    schedule.run_until([&] { return run.summary.saved_until_ns > 0; });
+    ++run.interrupts;
+    ASSERT_EQ(schedule.finish(run).status, "interrupted");
+    Disk& disk = run.machine.disk;
+    disk.capacity = disk.used_bytes() + (seed + 1) * Disk::kBlockBytes;
+    EXPECT_TRUE(schedule.finish(schedule.resume(&run.machine)).reason.ends_with("No space left on device"));
+    schedule.world.visit(run.machine, [] { EXPECT_NE(ResultsFolder(kResults).summary().value().status, "running"); });
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

@@ -121,6 +121,7 @@ std::optional<Heartbeat> Foreman::join(Share share, Heartbeat heartbeat) {
     std::ranges::copy(its.progress.workers, std::back_inserter(whole.progress.workers));
     whole.progress.messages_sent += its.progress.messages_sent;
     whole.usage.memory_bytes += its.usage.memory_bytes;
+    whole.usage.peak_memory_bytes += its.usage.peak_memory_bytes;
     whole.usage.running += its.usage.running;
     whole.usage.queued += its.usage.queued;
   }

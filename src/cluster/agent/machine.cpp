@@ -67,11 +67,7 @@ bool has_room_for_twice(uint64_t held_bytes, uint64_t stored_bytes, const std::f
   // It takes on a lost host's guests too, and so may other agents on the machine.
   constexpr uint64_t kMargin = 3;
   const Capacity free = measure_capacity(data_folder);
-  // Guests' own processes are not in `held_bytes`, but their pages are anonymous or shared.
-  const uint64_t in_use =
-      (number_in("/proc/meminfo", "AnonPages:").value_or(0) + number_in("/proc/meminfo", "Shmem:").value_or(0)) * 1024;
-  return free.memory_bytes > std::max(kMargin * held_bytes, in_use) &&
-         free.disk_bytes > kMargin * stored_bytes + 2 * kDiskReserve;
+  return free.memory_bytes > kMargin * held_bytes && free.disk_bytes > kMargin * stored_bytes + 2 * kDiskReserve;
 }
 
 std::optional<std::string> MemoryGauge::find_shortage(uint64_t held_bytes) {

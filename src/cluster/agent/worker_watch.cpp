@@ -44,13 +44,15 @@ const WorkerUsage& WorkerWatch::measure() {
     usage_.running += Duration(running);
     usage_.queued += Duration(queued);
   }
-  usage_.memory_bytes = memory_.measure(workers);
+  memory_.watch(std::move(workers));
+  usage_.memory_bytes = memory_.bytes();
   // Reading a busy worker's files can take long, and is no absence.
   glanced_at_ = WallClock::now();
   return usage_;
 }
 
 Heartbeat WorkerWatch::next_heartbeat(engine::HostProgress progress, std::optional<CoreCount> cores) {
+  usage_.peak_memory_bytes = memory_.peak_bytes();
   return {std::move(progress), usage_, std::exchange(seen_running_, {}), std::exchange(hindrances_, {}), cores};
 }
 

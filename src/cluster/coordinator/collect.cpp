@@ -278,7 +278,10 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
     // The folder has all that these hosts do, and more.
     const bool were_left_out = lacking_quorum(ledger, votes) && gatherer.has_each_epoch_of(ledger);
     const bool has_parted = conflict && !were_left_out;
-    const std::string finding = has_parted ? *conflict : forgotten.value_or("the folder has more than the hosts that answer, which were left out of the run");
+    const std::string finding =
+        has_parted
+            ? *conflict
+            : forgotten.value_or("the folder has more than the hosts that answer, which were left out of the run");
     has_parted ? void(add_warning(summary, finding)) : add_finding(summary, finding);
     // Two hosts that were not asked may have it all.
     if (answering_hosts(contacts).size() + 2 > summary.hosts) {

@@ -225,7 +225,8 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   } else if (!resumption.as_new_run && is_repeatable(setup.setup.scenario)) {
     for (const auto& [host, problem] : hosts_of_broken_history(surveyed, gatherer)) {
       const Vote& vote = surveyed[host].facts.vote;
-      beginning.rival_saved_until = std::max({beginning.rival_saved_until.value_or(kStart), vote.ledger().saved_until, vote.confirmed_until});
+      beginning.rival_saved_until =
+          std::max({beginning.rival_saved_until.value_or(kStart), vote.ledger().saved_until, vote.confirmed_until});
       surveyed[host] = {.problem = problem};
       beginning.contacts[host].reject(problem);
     }

@@ -143,7 +143,7 @@ void RecordGatherer::take_up_bookmark(Instant compares_from) {
   }
 }
 
-void RecordGatherer::advance_bookmarks(const Ledger& ledger) {
+void RecordGatherer::advance_bookmarks(const Ledger& ledger) try {
   bookmarker_.advance(std::min(ledger.checkpoint.at, shown().until), std::bind_front(binding_until, std::cref(ledger)),
                       [this] {
                         // A frame reaches its outline last, so all else has at least as much.
@@ -151,6 +151,10 @@ void RecordGatherer::advance_bookmarks(const Ledger& ledger) {
                         const std::scoped_lock lock(mutex_);
                         return Bookmark{reach_, writer_.mark(), std::move(logs)};
                       });
+} catch (const std::system_error&) {
+  const std::scoped_lock lock(mutex_);
+  writer_.note_failed_sync(std::current_exception());
+  throw;
 }
 
 std::optional<std::string> RecordGatherer::conflict_with(const Ledger& ledger) const {

@@ -190,7 +190,7 @@ void Reporter::on_heartbeat(HostId host, const Heartbeat& heartbeat, bool stalle
   board_.update(host, heartbeat.progress, stalled, WallClock::now());
   hindrances_.add(host, heartbeat.hindrances);
   uint64_t& peak = usage_[host_name(host)].peak_memory_bytes;
-  peak = std::max(peak, heartbeat.usage.memory_bytes);
+  peak = std::max(peak, heartbeat.usage.peak_memory_bytes);
 }
 
 void Reporter::on_shown(const Ledger& ledger, const Shown& shown) {

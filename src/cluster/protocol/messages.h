@@ -265,10 +265,11 @@ struct Trouble {
 // Summed over a host's workers.
 struct WorkerUsage {
   uint64_t memory_bytes = 0;
+  uint64_t peak_memory_bytes = 0;
   Duration running{};
   Duration queued{};  // Ready to run, while something else had the core.
   Duration absent{};  // Not a sum: the whole host stood still, as under a CPU quota or a busy hypervisor.
-  SIMCLOCK_FIELDS(memory_bytes, running, queued, absent)
+  SIMCLOCK_FIELDS(memory_bytes, peak_memory_bytes, running, queued, absent)
 };
 
 // What a host's clock was waiting for at one moment.

@@ -136,8 +136,8 @@ struct ProgressLine {
   std::string activity;  // "starting", "running", "recovering" or "finishing".
   std::string held_by_host;
   std::string held_by_guest;
-  std::string note;       // For people: what is amiss, if anything.
-  WallTimeUse wall_time;  // Since the last line that has it. Left out if empty.
+  std::string note;             // For people: what is amiss, if anything.
+  WallTimeUse wall_time;        // Since the last line that has it. Left out if empty.
   bool is_interrupted = false;  // This is not written.
 };
 

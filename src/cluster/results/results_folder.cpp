@@ -211,8 +211,7 @@ bool ResultsFolder::holds_false_start() const try {
     return run.filename() == found->run && !has_setup(run) && has_no_sign_of_commit(run);
   };
   // Once a cluster's hosts have been given guests, that none knows the run may mean that they are other hosts.
-  return found->cluster_file.empty() ? has_only(path() / "agents", is_unfounded)
-                                     : !has(kHosts) && !has("agents");
+  return found->cluster_file.empty() ? has_only(path() / "agents", is_unfounded) : !has(kHosts) && !has("agents");
 } catch (const std::runtime_error&) {
   return false;
 }

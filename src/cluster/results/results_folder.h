@@ -49,7 +49,8 @@ class ResultsFolder {
   // The sum over the lines of progress.jsonl up to that moment.
   [[nodiscard]] WallTimeUse wall_time_until(double wall_seconds) const;
 
-  // Keeps room for the last summary, so that a full disk can still be reported. Throws std::system_error if there is none.
+  // Keeps room for the last summary, so that a full disk can still be reported. Throws std::system_error if there is
+  // none.
   void reserve_space() const;
   void release_reserve() const;
 

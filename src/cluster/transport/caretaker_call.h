@@ -19,7 +19,7 @@ struct Seat {
   bool is_at_work = false;
   bool serves_command = false;  // A user's `run` or `resume`, which it has heard from lately.
   bool may_be_old = false;      // Its agent has not itself accepted that ledger, so the disk may be a snapshot.
-  bool is_given_up = false;  // By its study, which has put another run in its place.
+  bool is_given_up = false;     // By its study, which has put another run in its place.
   SIMCLOCK_FIELDS(host, vote, is_released, is_at_work, serves_command, may_be_old, is_given_up)
 };
 

@@ -507,6 +507,8 @@ void ResultsWriter::finish(Instant end, const CopySentFile& copy_sent) {
   state_->show(kNever, &copy_sent);
 }
 
+void ResultsWriter::note_failed_sync(std::exception_ptr failure) { state_->failure = std::move(failure); }
+
 void ResultsWriter::close() {
   // One sync of the file system also waits for everyone else's data, but that is quicker than one for each of so many.
   constexpr size_t kMostGuestsSyncedSingly = 10'000;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <exception>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -77,6 +78,10 @@ class ResultsWriter {
 
   // After finish: a sentence for each of the guests' files that could not be had, or that the file system cannot hold.
   [[nodiscard]] const std::vector<std::string>& missing_files() const;
+
+  // Another's sync of the tapes has failed. Linux tells that only once, so no later manifest may call them synced, and
+  // all that would write one throws `failure`.
+  void note_failed_sync(std::exception_ptr failure);
 
   // Flushes all to disk. Call it last, whether or not the run reached its end.
   void close();

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from support.harness import Run
-from support.open_bugs import on_the_way, open_bug
+from support.open_bugs import on_the_way
 from support.recovering import run_to
 from support.rig import DESKS, PORT
 from support.tickers import TICKERS
@@ -38,9 +38,7 @@ def test_resume_does_not_go_on_from_a_snapshot_of_when_the_run_had_two_hosts(sim
     assert "does not show that its disk is up to date" in refused.summary["reason"]
 
 
-@pytest.mark.parametrize(
-    "detached", [False, pytest.param(True, marks=open_bug("the hosts go by the longer history, and fail the run"))]
-)
+@pytest.mark.parametrize("detached", [False, True])
 def test_a_run_goes_on_from_a_whole_history_if_the_longer_has_lost_a_log(simclock, make_rig, detached):
     def stop_at(run, seconds):
         run_to(run, gate, seconds).process.terminate()

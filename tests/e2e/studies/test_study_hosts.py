@@ -338,6 +338,12 @@ def test_a_run_that_a_drain_has_left_short_outlives_a_crash(simclock, make_rig, 
     assert (study.dir / "seed-1.set-aside-1/summary.json").exists()
 
 
+def catches_sigterm(agent):
+    with open(f"/proc/{agent.pid}/status") as status:
+        (mask,) = (line.split()[1] for line in status if line.startswith("SigCgt:"))
+    return int(mask, 16) >> (signal.SIGTERM - 1) & 1
+
+
 def test_a_run_that_was_set_aside_keeps_no_agent_from_leaving(simclock, make_rig):
     rig = one_core_hosts(make_rig, 5)
     with simclock.held_at(0.5):
@@ -348,8 +354,12 @@ def test_a_run_that_was_set_aside_keeps_no_agent_from_leaving(simclock, make_rig
         rig.kill_agent(0)
     aside = json.loads((study.wait().dir / "seed-1.set-aside-1/summary.json").read_text())
     assert (rig.data(1) / "runs" / aside["run"] / "vote").exists()
-    rig.agents[1].terminate()
-    assert rig.agents[1].wait(timeout=120) == 0
+    # This one was down when the study released the run, and has only the others' word.
+    rig.start_agent(0)
+    wait_for(lambda: catches_sigterm(rig.agents[0]), "the agent to be ready")
+    for host in 0, 1:
+        rig.agents[host].terminate()
+        assert rig.agents[host].wait(timeout=120) == 0
 
 
 def test_a_false_start_keeps_no_agent_from_leaving(simclock, make_rig):
