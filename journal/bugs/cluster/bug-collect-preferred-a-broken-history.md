@@ -12,3 +12,4 @@
 
 **Failed tries and cost:** at first every coordinator stopped for the longer history, since that log may be on a backup. But its hosts set it aside, so going on loses nothing.
 A deputy still stops, and names the log. Caretakers and `stop` see only ledgers, and would follow another history than the deputy.
+Since 0.14.0, `resume --detach` avoids that: it stays until its own history has been saved further, so that ledgers alone choose it. Hosts that are left to themselves between the two still stop, and that `resume` then goes on.

@@ -135,7 +135,7 @@ void MemoryCensus::divide_shared_pages() {
       process.share_bytes = bytes_after("Pss_Anon:", sums);
     }
   }
-  doubtful_bytes_ = 0;
+  doubtful_bytes_ = doubts_noted_ = 0;
   divisions_paid_at_ = pay_for(began, divisions_paid_at_);
 }
 
@@ -168,7 +168,16 @@ MemoryCensus::Listing MemoryCensus::list_memory_files(pid_t process, uint64_t ma
 }
 
 void MemoryCensus::settle_doubts() {
-  if (doubtful_bytes_ > std::max(last_bytes_ / kShareThatIsNews, kLeastGrowth) && time_owed(divisions_paid_at_) <= 0s) {
+  const WallTime now = WallClock::now();
+  const uint64_t news = std::max(last_bytes_ / kShareThatIsNews, kLeastGrowth);
+  if (doubtful_bytes_ > doubts_noted_ + news / kShareThatIsNews) {
+    doubts_noted_ = doubtful_bytes_;
+    doubted_at_ = now;
+  }
+  // The advance is kept for when the doubts have stopped growing, since a walk before that would soon be out of date.
+  const bool is_affordable =
+      now >= doubted_at_ + kUsualRest ? time_owed(divisions_paid_at_) <= 0s : now >= divisions_paid_at_;
+  if (doubtful_bytes_ > news && is_affordable) {
     divide_shared_pages();
   }
 }

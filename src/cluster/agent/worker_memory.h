@@ -52,6 +52,8 @@ class MemoryCensus {
   std::map<pid_t, Process> processes_;
   uint64_t last_bytes_ = 0;
   uint64_t doubtful_bytes_ = 0;  // By which the counters may have been wrong since the last walk.
+  uint64_t doubts_noted_ = 0;    // The same, at doubted_at_.
+  WallTime doubted_at_;
   WallTime divisions_paid_at_;
 };
 

@@ -54,6 +54,11 @@ def test_a_sync_that_fails_after_the_run_is_no_refusal_of_its_input(simclock):
 
 
 def test_status_of_a_finished_run_gives_the_summarys_figures(simclock):
-    run = simclock.run({"duration": "100s", "guests": {"a": {"run": ["sh", "-c", "sleep 60; seq 100000 | sort -R | wc"]}}})
+    run = simclock.run(
+        {"duration": "100s", "guests": {"a": {"run": ["sh", "-c", "sleep 60; seq 100000 | sort -R | wc"]}}}
+    )
     summary = run.summary
-    assert f"slowdown {summary['slowdown']:.3g}, {summary['packets']['sent']} packets" in simclock("status", run.dir).stdout
+    assert (
+        f"slowdown {summary['slowdown']:.3g}, {summary['packets']['sent']} packets"
+        in simclock("status", run.dir).stdout
+    )
