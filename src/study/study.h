@@ -96,7 +96,8 @@ struct Study {
 
 std::string draw_study_id();
 
-inline constexpr const char* kOfAnotherStudy = "its folder holds a run that this study did not make there";
+inline constexpr const char* kOfAnotherStudy =
+    "its folder holds a run that this study did not make there; remove the folder, and `resume`";
 
 // Beside a run's results folder.
 inline std::filesystem::path log_of(std::filesystem::path results) { return results += ".log"; }

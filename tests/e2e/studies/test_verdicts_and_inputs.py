@@ -238,6 +238,8 @@ def test_a_run_that_the_study_did_not_make_there_is_never_taken(simclock, source
     simclock("report", study.dir)
     assert {row["seed"]: row["verdict"] for row in rows_of(study)}["2"] == "failed"
     assert "Verdict: failed" in simclock("status", study.dir).stdout
+    shutil.rmtree(study.dir / "seed-2")
+    assert "slept is 2, and must be at most 1" in simclock("resume", study.dir, status=1).stdout
 
 
 def test_a_study_knows_its_runs_after_a_move_a_collect_a_resume_and_more_runs(simclock):

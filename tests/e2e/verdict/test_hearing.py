@@ -130,6 +130,14 @@ def test_a_child_lives_as_long_as_any_of_its_threads(simclock, kind):
     assert finding(simclock, checked(guests, at(4, "kill"))).startswith("passed")
 
 
+@both_kinds
+def test_a_signal_that_a_client_waits_for_is_not_ignored(simclock, kind):
+    script = "from signal import *; pthread_sigmask(SIG_BLOCK, [SIGWINCH]); sigtimedwait([SIGWINCH], 3)"
+    guests = {"c": {"run": ["/usr/bin/python3", "-BS", "-c", script], "kind": kind}}
+    assert SIGNALLED in finding(simclock, checked(guests, signal(2, "WINCH")))
+    assert finding(simclock, checked(guests, signal(2, "URG"))).startswith("passed")
+
+
 LEADER = {"last_printed": "I lead", "among": "db"}
 OUTAGE = {"at": "1500ms", "kill": "db0", "for": "1s"}
 # The audit's keys, other events, and why it is unheard.

@@ -34,7 +34,7 @@ std::set<std::string> sets_with(pid_t pid, int signal) {
   std::ifstream status(fmt::format("/proc/{}/status", pid));
   std::set<std::string> sets;
   for (std::string word; status >> word;) {
-    const bool is_a_set = word == "SigBlk:" || word == "SigIgn:" || word == "SigCgt:";
+    const bool is_a_set = word == "SigBlk:" || word == "SigIgn:" || word == "SigCgt:" || word == "ShdPnd:";
     if (uint64_t signals = 0; is_a_set && status >> std::hex >> signals && (signals >> (signal - 1) & 1) != 0) {
       sets.insert(word);
     }
@@ -45,12 +45,17 @@ std::set<std::string> sets_with(pid_t pid, int signal) {
 }  // namespace
 
 Reaction reaction_of(pid_t pid, int signal) {
-  constexpr std::array kHarmless{SIGCHLD, SIGURG, SIGWINCH, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU};
+  constexpr std::array kHarmless{SIGCHLD, SIGURG, SIGWINCH, SIGCONT};
+  constexpr std::array kStopping{SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU};
   const std::set<std::string> sets = sets_with(pid, signal);
   if (sets.contains("SigCgt:")) {
     return Reaction::kCatches;
   }
   if (sets.contains("SigIgn:") || std::ranges::count(kHarmless, signal) > 0) {
+    // Linux drops an ignored signal at once, unless it is blocked or waited for. sigwait hides it from SigBlk.
+    return sets.contains("ShdPnd:") ? Reaction::kCatches : Reaction::kIgnores;
+  }
+  if (std::ranges::count(kStopping, signal) > 0) {
     return sets.contains("SigBlk:") ? Reaction::kCatches : Reaction::kIgnores;
   }
   return Reaction::kDies;

@@ -204,13 +204,13 @@ class Supervisor {
 
   void signal(uint32_t process, int signal) {
     if (const pid_t pid = last_pids_[process]; running_.contains(pid)) {
+      kill(pid, signal);
       if (const Reaction reaction = reaction_of(pid, signal); reaction == Reaction::kIgnores) {
         notify({InitNotice::Kind::kIgnores, process, static_cast<uint64_t>(signal)});
       } else if (reaction == Reaction::kCatches) {
         notify({InitNotice::Kind::kCatches, process, static_cast<uint64_t>(signal)});
         caught_.add(process, signal, now());
       }
-      kill(pid, signal);
     }
   }
 
