@@ -289,9 +289,7 @@ void export_files(const FileDescriptor& staging, const scenario::Guest& guest) {
   // It goes by its path, through any links that the guest has put there.
   if (std::error_code missing; fs::is_directory(guest.working_folder, missing)) {
     const std::string path = scenario::first_place_of(guest, fs::canonical(guest.working_folder));
-    if (is_in_memory(guest.working_folder)) {
-      tree.add_working_folder(kRoot, path, false);
-    } else if (scenario::disk_mounted_over(guest, path) != nullptr) {
+    if (is_in_memory(guest.working_folder) || scenario::disk_mounted_over(guest, path) != nullptr) {
       tree.add_working_folder(kRoot, path, false);
     } else if (fs::is_directory(root + path)) {
       tree.add_working_folder(root, path, has_image);
