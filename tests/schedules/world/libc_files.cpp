@@ -208,6 +208,9 @@ SIMCLOCK_FAKE(fopen64, const char* path) {
   return pwrite(copy, bytes.data(), bytes.size(), 0) < 0 ? 0 : reinterpret_cast<long>(fdopen(copy, "r"));
 }
 
+// Later versions of the C++ library open their streams by this name.
+SIMCLOCK_FAKE(fopen, const char* path) { return fake_fopen64(path); }
+
 SIMCLOCK_FAKE_ON_DESCRIPTOR(pread, int number, char* into, size_t count, off_t at) {
   return with_file(number, [&](OpenFile& file) { return file.read_at({into, count}, at); });
 }
