@@ -59,6 +59,7 @@ void apply(const scenario::SettingsChange& change, bool has_own_upload, GuestSet
   copy("dns.errors", from.dns.errors, to.dns.errors);
   copy("dns.loss", from.dns.loss, to.dns.loss);
   copy("cpu.speed", from.speed_thousandths, to.speed_thousandths);
+  copy("cpu.quota", from.quota_thousandths, to.quota_thousandths);
 }
 
 CueId cue_of(const GuestEvent& event) { return event.cued.cue; }
@@ -173,7 +174,7 @@ std::optional<Timeline::Turn> Timeline::take_turn(const scenario::Guest& guest) 
     ++next_;
   }
   const bool is_ours = event.pick == scenario::kNoPick || picked_by_.contains(event.pick);
-  return is_ours ? std::optional(Turn{event, place, follow(event)}) : std::nullopt;
+  return is_ours ? std::optional(Turn{event, place, follow(event, guest)}) : std::nullopt;
 }
 
 std::optional<GuestEvent> Timeline::take(const scenario::Guest& guest) {
@@ -190,7 +191,7 @@ std::optional<GuestEvent> Timeline::take(const scenario::Scenario& scenario, Gue
   return take(scenario.guests[guest]);
 }
 
-Outcome Timeline::follow(const GuestEvent& event) {
+Outcome Timeline::follow(const GuestEvent& event, const scenario::Guest& guest) {
   const auto applied_if = [](bool is_so, Outcome otherwise) { return is_so ? Outcome::kApplied : otherwise; };
   switch (event.kind) {
     case Kind::kSet:
@@ -215,6 +216,9 @@ Outcome Timeline::follow(const GuestEvent& event) {
       owes_pause_ = is_last && event.kind == Kind::kStart && holds_.is_paused();
       return applied_if(is_last, Outcome::kNothingToUndo);
     }
+    case Kind::kRenew:
+      version_ = holds_.is_off() && guest.renewals[event.value].has_programs() ? event.value + 1 : version_;
+      return applied_if(holds_.is_off(), Outcome::kNothingToUndo);
     case Kind::kMove:
       return applied_if(!void_moves_.contains({event.value, event.at}), Outcome::kNothingToUndo);
     default:

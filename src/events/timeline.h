@@ -21,6 +21,7 @@ class Timeline {
     return owes_pause_ ? reached_ : std::min(next_fixed_at(guest), coming_.empty() ? kNever : coming_.begin()->at);
   }
   [[nodiscard]] bool is_kept_down() const { return holds_.is_kept_down(); }
+  [[nodiscard]] scenario::Version version() const { return version_; }
   // Neither depends on how early it hears of a cue.
   [[nodiscard]] bool has_more(const scenario::Guest& guest) const;
   [[nodiscard]] bool may_start_programs(const scenario::Guest& guest) const;
@@ -72,11 +73,12 @@ class Timeline {
   }
   [[nodiscard]] const scenario::GuestEvent& peek(const scenario::Guest& guest) const;
   [[nodiscard]] bool is_to_come(const scenario::GuestEvent& event, const scenario::Guest& guest) const;
-  Outcome follow(const scenario::GuestEvent& event);
+  Outcome follow(const scenario::GuestEvent& event, const scenario::Guest& guest);
 
   size_t next_ = 0;  // Among those with no cue.
   Instant reached_ = Instant::min();
   scenario::Holds holds_;
+  scenario::Version version_ = 0;
   bool owes_pause_ = false;  // A guest starts unpaused, so a pause that still holds is given again.
   std::set<PickId> picked_by_;
   std::map<CueId, Instant> cues_;

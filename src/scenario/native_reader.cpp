@@ -158,8 +158,9 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
   }
   scenario.fault_seed = scenario.seed;
   root.read("fault_seed", scenario.fault_seed, parse_seed);
+  RenewalReader renewals(guests, bundle, programs, scenario.guests);
   const auto events =
-      read_events(root.items_of("events"), scenario.fault_seed, guest_list, topology, cues, programs, scenario);
+      read_events(root.items_of("events"), scenario.fault_seed, guest_list, topology, cues, renewals, scenario);
   if (const auto background = network ? network->find("background") : std::nullopt) {
     read_background(*background, topology);
   }

@@ -71,7 +71,11 @@ std::vector<std::string> files_taken_from_hosts(const scenario::Scenario& scenar
     if (!guest.image.empty()) {
       continue;
     }
-    for (const scenario::Process& process : guest.processes) {
+    std::vector<scenario::Process> processes = guest.processes;
+    for (const scenario::Renewal& renewal : guest.renewals) {
+      processes.insert(processes.end(), renewal.processes.begin(), renewal.processes.end());
+    }
+    for (const scenario::Process& process : processes) {
       if (scenario::text_at(guest, process.program) == nullptr && !scenario::is_copied(guest, process.program)) {
         as_guests_see.insert(origin_of(process.program, guest));
       }

@@ -88,6 +88,7 @@ uint64_t hash_setting(Scenario rest) {
     std::erase_if(guest.processes, [](const auto& process) { return process.role == scenario::Process::Role::kExec; });
     guest.fastest_access.reset();
     guest.later_addresses.clear();
+    guest.renewals.clear();
     std::ranges::transform(guest.processes, guest.processes.begin(), without_done);
     guest.gives_signs = guest.is_drawn_from = guest.reports_assertions = false;
   }
@@ -179,6 +180,12 @@ class Outliner {
       }
       case Kind::kCorrupt:
         return hash_of(scenario_.corruptions[event.value]);
+      case Kind::kRenew: {
+        scenario::Renewal renewal = guest.renewals[event.value];
+        std::erase_if(renewal.processes, [](const auto& each) { return each.role == scenario::Process::Role::kExec; });
+        std::ranges::transform(renewal.processes, renewal.processes.begin(), without_done);
+        return hash_of(renewal.processes, renewal.image, renewal.emptied_disks);
+      }
       case Kind::kExec:
         return hash_of(without_done(guest.processes[event.value]));
       case Kind::kSignal:

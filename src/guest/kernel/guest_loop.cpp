@@ -59,6 +59,7 @@ machine::AddressSpace* GuestLoop::advance() {
     const Waiter* spinner = kernel_.scheduler().spinners.first();
     has_spun_ |= std::exchange(first_spinner_, spinner) != spinner && spinner != nullptr;
     cpu_.dispatch();
+    cpu_.watch_quota();
   }
 }
 

@@ -111,7 +111,9 @@ class Services {
     Restarts restarts;
   };
 
-  [[nodiscard]] const scenario::Process& spec_of(size_t process) const { return init_.spec().processes[process]; }
+  [[nodiscard]] const scenario::Process& spec_of(size_t process) const {
+    return init_.spec().processes_in(init_.timeline().version())[process];
+  }
   [[nodiscard]] bool is_run(size_t process) const { return spec_of(process).role == scenario::Process::Role::kRun; }
   [[nodiscard]] bool all_that_run(bool (*is_so)(const Service&)) const;
   // The present, less the time spent in pauses.

@@ -90,6 +90,8 @@ void Supervisor::apply(const scenario::GuestEvent& event) {
       return follow_settings(event);
     case EventKind::kCorrupt:
       return kernel_.files().corrupt(guest::world().scenario().corruptions[event.value]);
+    case EventKind::kRenew:
+      return renew(spec().renewals[event.value]);
     case EventKind::kMove:
       return names().note_move(guest::world().names(), {event.value});
     default:
@@ -103,7 +105,15 @@ void Supervisor::follow_settings(const scenario::GuestEvent& event) {
   kernel_.files().volume().follow_settings(event, settings);
   kernel_.network().ip().change_uplink(settings.uplink);
   cpu_.follow(settings.speed_thousandths);
+  cpu_.set_quota(settings.quota_thousandths);
   names().settings = settings.dns;
+}
+
+void Supervisor::renew(const scenario::Renewal& renewal) {
+  for (const uint32_t disk : renewal.emptied_disks) {
+    kernel_.files().empty_disk(disk);
+  }
+  std::ignore = kernel_.take_charges();
 }
 
 NameServer::State& Supervisor::names() { return kernel_.network().names().state(); }
@@ -157,7 +167,7 @@ Instant Supervisor::turn_of(size_t process) const {
 
 void Supervisor::start(size_t process) {
   last_started_ = now();
-  const scenario::Process& wanted = spec().processes[process];
+  const scenario::Process& wanted = spec().processes_in(timeline_.version())[process];
   if (scenario::starts_as_container(spec(), process) && last_pids_[process] != 0) {
     kernel_.files().renew_for_container();
     kernel_.hostname = spec().host_name();

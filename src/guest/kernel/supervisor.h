@@ -65,6 +65,7 @@ class Supervisor final : private InitProcess, private Services::Init {
   void plan();
   void look_for_survivors();
   void apply(const scenario::GuestEvent& event);
+  void renew(const scenario::Renewal& renewal);
   void follow_settings(const scenario::GuestEvent& event);
   NameServer::State& names();
   void power_on();

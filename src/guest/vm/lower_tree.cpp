@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <utility>
 
 #include "guest/kernel/files/standard_files.h"
 #include "guest/kernel/files/storage/host_io.h"
@@ -33,8 +34,10 @@ Place Place::holding(std::string_view text, uint32_t mode, const scenario::User&
   return {{mode, text.size(), owner.uid, owner.gid}, std::nullopt, text};
 }
 
-LowerTree::LowerTree(GuestId id, std::map<std::string, std::string> etc_files)
-    : id_(id), guest_(guest::world().scenario().guests[id]), etc_files_(std::move(etc_files)) {
+LowerTree::LowerTree(GuestId id, Versions versions, std::map<std::string, std::string> etc_files)
+    : root_(HostPath::root_of(id, versions.present)),
+      guest_(guest::world().scenario().guests[id]),
+      etc_files_(std::move(etc_files)) {
   const bool has_image = !guest_.image.empty();
   const Place users_folder = Place::folder(0755, guest_.user);
   for (const char* own : {"/dev", "/proc", "/sys", scenario::kBundleMount}) {
@@ -62,6 +65,13 @@ LowerTree::LowerTree(GuestId id, std::map<std::string, std::string> etc_files)
   }
   for (const scenario::GuestMount& mount : guest_.mounts) {
     if (mount.kind == Kind::kWhatIsThere) {
+      if (!mount.follows_image() && versions.of_volumes != versions.present) {
+        const HostPath present = std::exchange(root_, HostPath::root_of(id, versions.of_volumes));
+        const Result<Place> first = find(mount.path);
+        root_ = present;
+        put_unless_a_folder_is_there(fs::path(mount.path).parent_path(), Place::folder());
+        laid_over_[mount.path] = first ? *first : Place::folder();
+      }
       put_unless_a_folder_is_there(mount.path, has_image ? Place::folder() : users_folder);
     } else if (mount.kind == Kind::kOfImage) {
       const Result<Place> folder =
@@ -119,7 +129,7 @@ Result<Place> LowerTree::find(std::string_view path) const {
   if (const auto found = laid_over_.find(path); found != laid_over_.end()) {
     return found->second;
   }
-  std::optional<HostPath> source = HostPath::root_of(id_);
+  std::optional<HostPath> source = root_;
   for (size_t end = 0; end + 1 < path.size();) {
     const size_t start = end + 1;
     end = std::min(path.find('/', start), path.size());

@@ -27,7 +27,13 @@ struct Place {
 // and a folder for everything that init mounts.
 class LowerTree {
  public:
-  LowerTree(GuestId id, std::map<std::string, std::string> etc_files);
+  // Whose images it shows.
+  struct Versions {
+    scenario::Version present = 0;
+    scenario::Version of_volumes = 0;  // What the guest had when its disk was blank.
+  };
+
+  LowerTree(GuestId id, Versions versions, std::map<std::string, std::string> etc_files);
 
   // Paths are absolute, and plain as the kernel gives them: with no dots, and through no link.
   [[nodiscard]] Result<Place> find(std::string_view path) const;
@@ -40,7 +46,7 @@ class LowerTree {
                                     const Place& on_the_way = Place::folder());
   [[nodiscard]] Place bundled(const std::string& name) const;
 
-  GuestId id_;
+  kernel::HostPath root_;
   const scenario::Guest& guest_;
   std::map<std::string, std::string> etc_files_;
   std::map<std::string, Place, std::less<>> laid_over_;

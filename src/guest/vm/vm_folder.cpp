@@ -103,6 +103,12 @@ std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t see
           "quiet"};
 }
 
+bool ever_has_quota(const scenario::Guest& guest) {
+  return guest.cpu.quota_thousandths > 0 || std::ranges::any_of(guest.events, [](const scenario::GuestEvent& event) {
+           return event.changes_settings() && guest::world().scenario().changes[event.value].sets("cpu.quota");
+         });
+}
+
 // The plan's size moves init's memory and its clock, so it holds nothing that later events could change.
 scenario::Guest what_init_needs(const scenario::Guest& guest) {
   std::vector<scenario::GuestMount> mounts = guest.mounts;
@@ -118,6 +124,7 @@ scenario::Guest what_init_needs(const scenario::Guest& guest) {
           .processes = guest.processes,
           .working_folder = guest.working_folder,
           .files = guest.files,
+          .cpu = {.quota_thousandths = guest.cpu.quota_thousandths, .period = guest.cpu.period},
           .congestion = guest.congestion,
           .user = guest.user,
           .image = guest.image.empty() ? "" : "any",  // Its name would make equal trees differ.
@@ -157,6 +164,14 @@ VmFolder::~VmFolder() {
   fs::remove_all(path_, ignored);
 }
 
+void VmFolder::renew(const scenario::Renewal& renewal, scenario::Version version) {
+  versions_.present = version;
+  for (const uint32_t disk : renewal.emptied_disks) {
+    empty_disk(disk);
+    versions_.of_volumes = disk == 0 ? version : versions_.of_volumes;
+  }
+}
+
 VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, const kernel::NameServer::State& names, uint64_t seed,
                               BootPurpose purpose, std::string kept_sectors) {
   fs::remove_all(path_ / "running");
@@ -176,8 +191,9 @@ VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, const kernel::NameSe
           FileServer({what_init_needs(guest), disks_.take_which_are_blank(), purpose,
                       has_name_server(guest) ? std::optional(ServedNames{guest::world().names().entries(), names, seed,
                                                                          names_fault_seed, id_})
-                                             : std::nullopt},
-                     LowerTree(id_, etc_files(id_, guest)), std::move(kept_sectors)),
+                                             : std::nullopt,
+                      ever_has_quota(guest)},
+                     LowerTree(id_, versions_, etc_files(id_, guest)), std::move(kept_sectors)),
           BoardDisks(disks_, queues)};
 }
 

@@ -34,6 +34,8 @@ class VmFolder {
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   // While the power is off. That disk becomes as it was at the start; 0 is the guest's own.
   void empty_disk(size_t number) { disks_.empty(number); }
+  // For later boots.
+  void renew(const scenario::Renewal& renewal, scenario::Version version);
   // `guest` holds the processes' times for this boot.
   Boot boot(const scenario::Guest& guest, const kernel::NameServer::State& names, uint64_t seed, BootPurpose purpose,
             std::string kept_sectors);
@@ -43,6 +45,7 @@ class VmFolder {
   std::filesystem::path path_;
   DiskStore disks_;
   uint64_t boots_ = 0;
+  LowerTree::Versions versions_;
 };
 
 }  // namespace simclock::vm

@@ -275,11 +275,23 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
       case EventKind::kCorrupt:
         corruptions_.push_back(event.value);
         return board_ ? order(Order::Kind::kCorrupt) : corrupt_while_off();
+      case EventKind::kRenew:
+        return renew(spec_.renewals[event.value]);
       case EventKind::kMove:
         names_.note_move(guest::world().names(), {event.value});
         return order(Order::Kind::kMove, event.value);
       default:
         return;
+    }
+  }
+
+  // Its own kernel formats a blank disk. That is done at once, since the run may end before the next boot.
+  void renew(const scenario::Renewal& renewal) {
+    folder_.renew(renewal, timeline_.version());
+    if (!renewal.emptied_disks.empty()) {
+      boot();
+      usage_at_boot_.reset();
+      board_.reset();
     }
   }
 
@@ -342,9 +354,13 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
 
   void follow_settings(const scenario::GuestEvent& event) {
     const Duration offset_before = settings_.clock.offset;
+    const uint32_t quota_before = settings_.quota_thousandths;
     settings_ = timeline_.settings(guest::world().scenario(), id_);
     disk_faults_.follow(event, settings_);
     uplink_.change(now_, settings_.uplink);
+    if (settings_.quota_thousandths != quota_before) {
+      order(Order::Kind::kQuota, settings_.quota_thousandths);
+    }
     names_.settings = settings_.dns;
     if (has_name_server(spec_)) {
       order(Order::Kind::kNamesLatency, settings_.dns.latency / 1us);
@@ -362,7 +378,9 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
 
   void boot() {
     scenario::Guest timed = spec_;
+    timed.processes = spec_.processes_in(timeline_.version());
     timed.clock = settings_.clock;
+    timed.cpu.quota_thousandths = settings_.quota_thousandths;
     timed.address = names_.address_of(guest::world().names(), id_);
     is_ready_ = false;
     power_on(timed, BootPurpose::kRun);

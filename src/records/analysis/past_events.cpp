@@ -41,6 +41,8 @@ std::pair<std::string, std::string> describe(const Scenario& scenario, GuestId g
       return {"Let", " start, after waiting for " + scenario.cues[event.cued.cue].text};
     case Kind::kCorrupt:
       return {fmt::format("Corrupted {} on", scenario.corruptions[event.value].files), ""};
+    case Kind::kRenew:
+      return {"Gave", " " + scenario.guests[guest].renewals[event.value].text};
     case Kind::kMove:
       return {"Gave", " the address " + Ipv4Address{event.value}.text()};
     default:
@@ -52,8 +54,9 @@ void add_guest_events(const Scenario& scenario, const std::vector<PastOutcome>& 
                       std::vector<PastEvent>& past) {
   // The events of one instant come by kind, with ends first. A guest that met them otherwise begins another round.
   using Order = std::tuple<Instant, size_t, size_t, uint32_t, std::pair<std::string, std::string>>;
-  std::array kinds = {Kind::kMove,  Kind::kStart,  Kind::kResume, Kind::kUnset, Kind::kRelease, Kind::kKill,
-                      Kind::kPause, Kind::kSignal, Kind::kSet,    Kind::kCrash, Kind::kExec,    Kind::kCorrupt};
+  std::array kinds = {Kind::kMove, Kind::kStart,   Kind::kResume, Kind::kUnset, Kind::kRelease,
+                      Kind::kKill, Kind::kPause,   Kind::kSignal, Kind::kSet,   Kind::kCrash,
+                      Kind::kExec, Kind::kCorrupt, Kind::kRenew};
   if (is_by_kind_alone) {
     std::ranges::sort(kinds);
   }
@@ -71,8 +74,8 @@ void add_guest_events(const Scenario& scenario, const std::vector<PastOutcome>& 
     words.second += outcome.outcome == events::Outcome::kClockWasAhead ? ", all but clock.offset" : "";
     Order& before = last[outcome.guest];
     Order order{event.at, std::get<Instant>(before) == event.at ? std::get<1>(before) : 0,
-                std::ranges::find(kinds, event.kind) - kinds.begin(), event.kind == Kind::kExec ? 0 : event.value,
-                words};
+                std::ranges::find(kinds, event.kind) - kinds.begin(),
+                event.kind == Kind::kExec || event.kind == Kind::kRenew ? 0 : event.value, words};
     std::get<1>(order) += order < before && !is_by_kind_alone ? 1 : 0;
     std::vector<GuestId>& guests = together[before = order];
     // One `start` may end both a kill and a crash, or come just as a `for` ends.

@@ -110,6 +110,9 @@ Json to_json(const scenario::Guest& guest) {
     if (event.kind == scenario::GuestEvent::Kind::kExec) {
       events.back()["command"] = guest.processes.at(event.value).arguments;
     }
+    if (event.kind == scenario::GuestEvent::Kind::kRenew) {
+      events.back()["text"] = guest.renewals.at(event.value).text;
+    }
     if (event.ends_one) {
       events.back()["ends_one"] = true;
     }
@@ -178,6 +181,10 @@ scenario::Guest guest_from(const Json& json, const Scenario& run) {
     if (kind == Kind::kExec) {
       guest.events.back().value = guest.processes.size();
       guest.processes.push_back({.arguments = event.at("command"), .role = scenario::Process::Role::kExec});
+    }
+    if (kind == Kind::kRenew) {
+      guest.events.back().value = guest.renewals.size();
+      guest.renewals.push_back({.text = event.at("text")});
     }
     require(kind != Kind::kCorrupt || guest.events.back().value < run.corruptions.size(), "a corruption is not there");
   }

@@ -115,33 +115,37 @@ double count_cpuset(const std::string& text) {
   return static_cast<double>(chosen.count());
 }
 
-// A quota of 1.5 CPUs becomes two cores at three quarters of the speed, which do as much work in a second.
+// A container may use all its host's cores until its quota is gone. No file says how many those are, so without a
+// `cpuset` the guest has as many as its quota can fill, which is also how many Java and Go would use.
 void translate_cpus(Service& service, const std::optional<Field>& limits) {
+  using Limit = std::optional<std::pair<double, Field>>;
   constexpr int64_t kUsualPeriod = 100'000;
   const Field& field = service.field;
-  std::optional<std::pair<double, Field>> least;
-  const auto offer = [&](const std::optional<Field>& limit, const auto& parse) {
+  const auto offer = [&](Limit& least, const std::optional<Field>& limit, const auto& parse) {
     if (const double cpus = limit ? limit->as(parse) : 0; cpus > 0 && (!least || cpus < least->first)) {
       least.emplace(cpus, *limit);
     }
   };
-  offer(field.find("cpus"), parse_cpus);
-  offer(limits ? limits->find("cpus") : std::nullopt, parse_cpus);
-  offer(field.find("cpu_count"), parse_cpus);
-  offer(field.find("cpuset"), count_cpuset);
-  offer(field.find("cpu_quota"), [&](const std::string& text) {
-    return text == "-1"
-               ? 0
-               : parse_cpus(text) / static_cast<double>(field.integer_or("cpu_period", kUsualPeriod, 1, INT32_MAX));
-  });
-  if (!least) {
+  Limit cores;
+  offer(cores, field.find("cpu_count"), parse_cpus);
+  offer(cores, field.find("cpuset"), count_cpuset);
+  Limit quota;
+  offer(quota, field.find("cpus"), parse_cpus);
+  offer(quota, limits ? limits->find("cpus") : std::nullopt, parse_cpus);
+  const int64_t given_period = field.integer_or("cpu_period", 0, 0, INT32_MAX);
+  const int64_t period = given_period > 0 ? given_period : kUsualPeriod;
+  offer(quota, field.find("cpu_quota"),
+        [&](const std::string& text) { return text == "-1" ? 0 : parse_cpus(text) / static_cast<double>(period); });
+  if (!cores && !quota) {
     return;
   }
-  const auto& [cpus, source] = *least;
-  const double cores = std::ceil(cpus);
-  DocumentNode cpu = map_node(source, "cpu", {text_node(source, "cores", fmt::format("{:.0f}", cores))});
-  if (cpus != cores) {
-    cpu.children.push_back(text_node(source, "speed", fmt::format("{:.3f}", cpus / cores)));
+  const auto& [count, source] = cores ? *cores : *quota;
+  DocumentNode cpu = map_node(source, "cpu", {text_node(source, "cores", fmt::format("{:.0f}", std::ceil(count)))});
+  if (quota) {
+    cpu.children.push_back(text_node(quota->second, "quota", fmt::format("{:.3f}", quota->first)));
+  }
+  if (quota && period != kUsualPeriod) {
+    cpu.children.push_back(text_node(field.require("cpu_period"), "period", fmt::format("{}us", period)));
   }
   service.add(std::move(cpu));
 }

@@ -42,6 +42,10 @@ class EventList {
 
   // Returns whether it may have an effect.
   bool add(GuestEvent event, std::vector<GuestEvent>& events) {
+    if (event.kind == Kind::kRenew) {
+      events.push_back(event);
+      return depends_on_the_run_ ? may_be_killed_ : holds_.is_off();
+    }
     if (!event.is_outage()) {
       const bool has_effect = !is_a_hold(event) || depends_on_the_run_ || holds_.apply(event);
       // A crash of a guest that is off may outlast that.
@@ -121,6 +125,10 @@ void apply_guest_actions(std::vector<GuestAction> actions, Scenario& scenario) {
     if (action.event.kind == Kind::kStart) {
       action.written.fail(
           "it has not been killed at that time; to begin late, give the guest or process a 'start', or an 'after'");
+    }
+    if (action.event.kind == Kind::kRenew) {
+      action.written.fail(
+          "it has not been killed at that time, and only a guest that is off can get an image, a command or a disk");
     }
     if (action.event.kind == Kind::kResume) {
       action.written.fail("it is not paused at that time");

@@ -39,7 +39,10 @@ Places read_places(const Field& field, const Topology& topology, Random& random,
       add_named_routers(item.require("from"), topology, drawn_from);
       continue;
     }
-    item.allow_keys({"any", "count"});
+    item.allow_keys({"any", "count", "drawn", "from"});
+    if (const auto misplaced = item.find("from")) {
+      misplaced->fail("'from' goes with 'drawn'");
+    }
     std::set<RouterId> named;
     add_named_routers(item.require("any"), topology, named);
     std::erase_if(named, [&](RouterId router) { return !may_draw(router); });

@@ -33,6 +33,12 @@ Amount rate_in(const std::string& text) {
 Amount size_in(const std::string& text) { return {static_cast<int64_t>(parse_bytes(text)), "B"}; }
 Amount count_in(const std::string& text) { return {parse_integer(text, 0, INT32_MAX), ""}; }
 Amount speed_in(const std::string& text) { return {parse_speed(text), "", 3}; }
+Amount quota_in(const std::string& text) {
+  if (text == "max") {
+    throw InputError("both ends of a range must be numbers");
+  }
+  return {parse_quota(text), "", 3};
+}
 Amount drift_in(const std::string& text) { return {parse_drift(text), "ppm", 3}; }
 Amount queue_in(const std::string& text) {
   const QueueSize size = parse_queue_size(text);
@@ -44,7 +50,8 @@ const std::map<std::string_view, Amount (*)(const std::string&)> kAmountsByKey{
     {"offset", time_in},   {"reorder_delay", time_in}, {"loss", chance_in},      {"errors", chance_in},
     {"spread", chance_in}, {"reorder", chance_in},     {"duplicate", chance_in}, {"bandwidth", rate_in},
     {"upload", rate_in},   {"size", size_in},          {"iops", count_in},       {"speed", speed_in},
-    {"drift", drift_in},   {"queue", queue_in},        {"ecn", queue_in},        {"seek", time_in}};
+    {"drift", drift_in},   {"quota", quota_in},        {"queue", queue_in},      {"ecn", queue_in},
+    {"seek", time_in}};
 
 struct Range {
   DocumentNode* node;

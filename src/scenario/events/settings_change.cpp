@@ -101,7 +101,8 @@ SettingsChange read_settings_change(const Field& set, bool is_temporary) {
     }
   }
   if (const auto cpu = set.find("cpu")) {
-    cpu->allow_keys({"speed"});
+    cpu->allow_keys({"speed", "quota"});
+    cpu->read("quota", values.quota_thousandths, parse_quota);
     cpu->read("speed", values.speed_thousandths, parse_speed);
   }
   if (const auto dns = set.find("dns")) {
@@ -134,6 +135,7 @@ void admit_change(const GuestEvent& event, const Scenario& scenario, Guest& gues
   if (guest.kind == GuestKind::kVm && change.sets("disk.writeback") && values.disk.writeback < kWritebackOfVm) {
     throw InputError(fmt::format("{}: {}", guest.name, kWritebackOfVmIsFixed));
   }
+  check_quota(values.quota_thousandths, guest.cpu);
   // What was drawn is no mistake of the user's, so the run only counts it as missed.
   if (!is_left_to_chance && change.sets("clock.offset") &&
       values.clock.offset < furthest_clock_offset(scenario, guest, event.cued.cue)) {

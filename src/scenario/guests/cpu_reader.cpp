@@ -4,6 +4,8 @@
 #include <charconv>
 #include <cmath>
 
+#include "scenario/units.h"
+
 namespace simclock::scenario {
 namespace {
 
@@ -26,6 +28,22 @@ uint32_t parse_speed(const std::string& text) {
   return std::lround(factor * 1000);
 }
 
+uint32_t parse_quota(const std::string& text) {
+  double cores = 0;
+  const char* end = text.data() + text.size();
+  if (text != "max" &&
+      (std::from_chars(text.data(), end, cores).ptr != end || std::isnan(cores) || cores < 0.001 || cores > 1000)) {
+    throw InputError("'" + text + "' is not a quota: write a number of cores from 0.001 to 1000, such as 1.5, or max");
+  }
+  return std::lround(cores * 1000);
+}
+
+void check_quota(uint32_t thousandths, const Cpu& cpu) {
+  if (thousandths > 0 && cpu.budget_for(thousandths) < 1ms) {
+    throw InputError("as on Linux, a quota must give at least 1ms in each period of " + format_duration(cpu.period));
+  }
+}
+
 Cpu read_cpu(const Field& field, ProfileFiles& profiles) {
   Cpu cpu;
   if (!field.is_map()) {
@@ -35,13 +53,21 @@ Cpu read_cpu(const Field& field, ProfileFiles& profiles) {
     cpu.model = read_model(field);
     return cpu;
   }
-  field.allow_keys({"model", "cores", "speed", "profile"});
+  field.allow_keys({"model", "cores", "speed", "profile", "quota", "period"});
   if (const auto model = field.find("model")) {
     cpu.model = read_model(*model);
   }
   cpu.cores = field.integer_or("cores", cpu.cores, 1, Cpu::kMaxCores);
   field.read("speed", cpu.speed_thousandths, parse_speed);
   field.read("profile", cpu.profile, [&](const std::string& path) { return profiles.add(path); });
+  field.read("period", cpu.period, parse_duration);
+  if (cpu.period < 1ms || cpu.period > 1s || cpu.period % 1us != 0ns) {
+    field.require("period").fail("as on Linux, it must be whole microseconds, from 1ms to 1s");
+  }
+  if (const auto quota = field.find("quota")) {
+    cpu.quota_thousandths = quota->as(parse_quota);
+    quota->blame([&] { check_quota(cpu.quota_thousandths, cpu); });
+  }
   return cpu;
 }
 

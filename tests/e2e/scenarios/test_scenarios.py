@@ -128,6 +128,7 @@ def test_the_schema_has_just_the_keys_that_the_reader_knows(simclock):
     beside = {"units": {"file": "g.gml"}, "link": {"fat_tree": 2}, "set": {"link": ["a", "b"]}}
     beside |= {"guest": {"set": {"cpu": {"speed": 1}}}, "signal": {"with": "HUP"}}
     beside |= {"exec": {"command": "true"}, "corrupt": {"files": "*"}, "by": {"printed": "x"}}
+    beside |= {"router": {"set": {"down": True}}}
     objects = list(keyed_objects(SCHEMA))
     assert len(objects) > 25
     for path, keys in objects:

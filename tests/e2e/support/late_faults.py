@@ -43,6 +43,11 @@ EVENTS = {
         LATE | {"partition": [{"at": "a"}, "far"], "ports": 7},
     ],
     "router": [LATE | {"router": "any", "set": {"down": True}}, LATE | {"router": "a", "set": {"down": True}}],
+    "quota": [LATE | {"guest": {"any": "db"}, "set": {"cpu": {"quota": "0.01..0.02"}}}],
+    "renewal": [
+        LATE | {"kill": {"any": "db"}, "run": [sys.executable, "-S", "node.py", "far"]},
+        LATE | {"kill": "far", "disk": "empty"},
+    ],
     "corrupt": [
         {"at": "1s..1.1s", "corrupt": {"any": "db"}, "files": "log"},
         {"at": "1.2s", "for": "9ms", "kill": "db"},

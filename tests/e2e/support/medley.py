@@ -77,6 +77,8 @@ def event(chance, network, places):
     rack = {"at": {"any": "*"}, "among": ["db", "sink", "web", "sender"]}
     actions += [{"router": {"any": place}, "set": {"down": True}}, {"kill": rack}]
     actions.append({"partition": [rack, ["load", "visitor"]], "ports": [6379, "1-1023"]})
+    actions.append({"guest": anyone, "set": {"cpu": {"quota": "0.02..0.5"}}})
+    actions.append({"kill": {"any": "db"}, "run": "redis-server --protected-mode no --hz 50", "disk": "empty"})
     return {"at": f"100ms..{DURATION_MS}ms", "for": "10ms..300ms", **chance.choice(actions)}
 
 

@@ -16,13 +16,17 @@ using ComposeServices = ComposeTest;
 TEST_F(ComposeServices, LimitsBecomeCoresAndMemory) {
   const auto limits = [&](const std::string& keys) {
     const Guest guest = load(service(keys)).guests.at(0);
-    return std::tuple(guest.cpu.cores, guest.cpu.speed_thousandths, guest.memory_bytes);
+    return std::tuple(guest.cpu.cores, guest.cpu.as_cpu_max(guest.cpu.budget_for(guest.cpu.quota_thousandths)),
+                      guest.memory_bytes);
   };
-  EXPECT_EQ(limits("cpus: 0, mem_limit: 0"), std::tuple(1, 1000, 0));
-  EXPECT_EQ(limits("cpus: 1.5, mem_limit: 1.5gb"), std::tuple(2, 750, 3 << 29));
-  EXPECT_EQ(limits("deploy: {resources: {limits: {cpus: '0.25', memory: 50M}}}"), std::tuple(1, 250, 50 << 20));
-  EXPECT_EQ(limits("cpuset: '0-2,2,7', cpus: 8, x-simclock: {cpu: free}"), std::tuple(4, 1000, 0));
-  EXPECT_EQ(limits("cpu_count: 3, cpu_quota: 100000, cpu_period: 50000"), std::tuple(2, 1000, 0));
+  EXPECT_EQ(limits("cpus: 0, mem_limit: 0"), std::tuple(1, "max 100000", 0));
+  EXPECT_EQ(limits("cpus: 1.5, mem_limit: 1.5gb"), std::tuple(2, "150000 100000", 3 << 29));
+  EXPECT_EQ(limits("deploy: {resources: {limits: {cpus: '0.25', memory: 50M}}}"),
+            std::tuple(1, "25000 100000", 50 << 20));
+  EXPECT_EQ(limits("cpuset: '0-2,2,7', cpus: 8, x-simclock: {cpu: free}"), std::tuple(4, "800000 100000", 0));
+  EXPECT_EQ(limits("cpu_count: 3, cpu_quota: 100000, cpu_period: 50000"), std::tuple(3, "100000 50000", 0));
+  EXPECT_EQ(limits("cpus: 0.5, x-simclock: {cpu: {cores: 8}}"), std::tuple(8, "50000 100000", 0));
+  EXPECT_THAT(error(service("cpus: 0.001")), HasSubstr("services.s.cpus: as on Linux, a quota must give at least 1ms"));
   EXPECT_THAT(error(service("mem_limit: lots")), HasSubstr("services.s.mem_limit: 'lots' is not a size"));
 }
 

@@ -247,6 +247,19 @@ void Scheduler::set_paused(Instant now, bool paused) {
   }
 }
 
+void Scheduler::set_throttled(Instant now, bool throttled) {
+  is_throttled_ = throttled;
+  has_vacancy_ = true;
+  for (Core& core : cores_) {
+    if (throttled && core.current != nullptr) {
+      catch_up(core, now);
+      core.current->waits_since = core.reached;
+      ++core.current->switches.involuntary;
+      enqueue(*std::exchange(core.current, nullptr));
+    }
+  }
+}
+
 void Scheduler::note_run(Instant now) {
   Core& core = *stepping_;
   if (now > core.reached) {
@@ -339,6 +352,10 @@ void Scheduler::place_woken(Instant now, Instant ready) {
   for (RunQueueEntry* entry : woken_) {
     entry->waits_since = ready;
     keep_in_range(*entry, least_runtime_for(*entry));
+    if (is_throttled_) [[unlikely]] {
+      enqueue(*entry);
+      continue;
+    }
     Core* core = queue_.empty() ? idle_core_for(*entry, ready) : nullptr;
     if (core == nullptr) {
       enqueue(*entry);
@@ -396,7 +413,7 @@ Core* Scheduler::core_to_preempt(const RunQueueEntry& entry, Instant now) {
 
 void Scheduler::fill_idle_cores(Instant now, Instant ready) {
   has_vacancy_ = false;
-  auto idle = std::ranges::count(cores_, nullptr, &Core::current);
+  auto idle = is_throttled_ ? 0 : std::ranges::count(cores_, nullptr, &Core::current);
   for (auto next = queue_.begin(); idle > 0 && next != queue_.end();) {
     RunQueueEntry& entry = *next++;
     if (Core* core = idle_core_for(entry, ready)) {

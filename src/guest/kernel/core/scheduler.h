@@ -57,6 +57,14 @@ struct Core {
   }
 };
 
+// What a cgroup's cpu.max and cpu.stat show. The Cpu keeps it.
+struct Throttling {
+  Duration budget{};  // For each period. 0 is no limit.
+  uint64_t periods = 0;
+  uint64_t throttled_periods = 0;
+  Duration time{};
+};
+
 // Shares a guest's cores among its threads, by the rules of Linux's CFS but with one queue for all cores.
 //
 // A step of a thread is carried out at once, and leaves the thread owing the time that it takes. So a thread can lose
@@ -146,6 +154,9 @@ class Scheduler {
   // The kernel work that cores have begun follows a change of speed, by this ratio of times, and waits out a pause.
   void scale_kernel_work(Instant now, int64_t numerator, int64_t denominator);
   void set_paused(Instant now, bool paused);
+  // While so, every thread waits in the queue. Interrupts go on.
+  void set_throttled(Instant now, bool throttled);
+  [[nodiscard]] bool is_throttled() const { return is_throttled_; }
   // A thread that rests from a spin would have used this much of an idle core.
   void note_spin(size_t core, Duration span) { cores_[core].used.user += span; }
   void note_niced_spin(size_t core, Duration span) { cores_[core].niced += span; }
@@ -198,6 +209,7 @@ class Scheduler {
   uint8_t last_disturbed_ = 0;  // While all are busy, they take interrupts in turn.
   bool yielding_ = false;
   bool has_vacancy_ = false;
+  bool is_throttled_ = false;
   Turns turns_ = kLinuxTurns;
   Costs costs_;
   Duration switch_work_{};
@@ -210,6 +222,9 @@ class Scheduler {
   boost::container::small_vector<RunQueueEntry*, 2> woken_;
   boost::container::small_vector<Core, 1> cores_;
   RunQueue queue_;
+
+ public:
+  Throttling throttling;  // Last, to keep it out of the lines that each step touches.
 };
 
 }  // namespace simclock::kernel

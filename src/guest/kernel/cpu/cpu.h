@@ -9,6 +9,7 @@
 #include "guest/kernel/cpu/free_computing.h"
 #include "guest/kernel/cpu/measured_computing.h"
 #include "guest/kernel/cpu/modelled_computing.h"
+#include "guest/kernel/cpu/quota.h"
 #include "guest/kernel/cpu/resting_threads.h"
 #include "guest/kernel/cpu/speed.h"
 #include "guest/machine/machine.h"
@@ -32,6 +33,7 @@ class Cpu {
   explicit Cpu(Kernel& kernel);
   // Takes on this `cpu.speed`, and the kernel's clocks as they now are.
   void follow(uint32_t speed_thousandths);
+  void set_quota(uint32_t thousandths) { quota_.follow(thousandths); }
   void set_paused(bool paused);
 
   // Takes the step that the scheduler has next. Guest code may read its clock up to, but not at, `limit`.
@@ -39,6 +41,7 @@ class Cpu {
   machine::AddressSpace* step(Instant limit);
   // After each step or event: charges the kernel's work to a core, and finds cores for woken threads.
   void dispatch();
+  void watch_quota() { quota_.note_dispatch(); }
 
   // Before each step or event, which may read a CPU clock.
   void book_time() {
@@ -96,6 +99,7 @@ class Cpu {
   int last_tid_ = 0;
   bool traced_ = false;
   Computing computing_;
+  CpuQuota quota_{kernel_, resting_};
   RestingThreads resting_;
   std::array<int, scenario::Cpu::kMaxCores> last_pids_{};  // For each core.
 };

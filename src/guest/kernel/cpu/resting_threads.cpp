@@ -56,9 +56,9 @@ void RestingThreads::add(Thread& thread) {
   resting_.push_back(thread.spin);
 }
 
-void RestingThreads::set_paused(bool paused) {
+void RestingThreads::set_hold(bool& hold, bool holds) {
   charge();
-  is_paused_ = paused;
+  hold = holds;
   for (const SpinRecord& spin : resting_) {
     left_idle_[spin.core] = kernel_.scheduler().cores()[spin.core].truly_idle_until(kernel_.now());
   }
@@ -75,7 +75,7 @@ std::vector<Thread*> RestingThreads::on(size_t core) const {
 }
 
 Duration RestingThreads::share_of(size_t core, Duration idle) const {
-  return !on(core).empty() && !is_paused_ ? std::max(idle - left_idle_[core], 0ns) : 0ns;
+  return !on(core).empty() && !is_held() ? std::max(idle - left_idle_[core], 0ns) : 0ns;
 }
 
 RestingThreads::Counts RestingThreads::count_by_core() const {

@@ -44,9 +44,10 @@ struct BootPlan {
   std::vector<uint8_t> are_disks_blank;  // By number.
   BootPurpose purpose = BootPurpose::kRun;
   std::optional<ServedNames> names;  // If init is to serve them.
+  bool has_control_group = false;
 
   [[nodiscard]] bool is_disk_blank(size_t number = 0) const { return are_disks_blank[number] != 0; }
-  SIMCLOCK_FIELDS(guest, are_disks_blank, purpose, names)
+  SIMCLOCK_FIELDS(guest, are_disks_blank, purpose, names, has_control_group)
 };
 
 // The value of SIMCLOCK_ORDER_SIGNAL is one of these, negated, or else a step of CLOCK_REALTIME.
@@ -58,6 +59,7 @@ struct Order {
     kKillGroup,
     kKillAll,
     kCorrupt,
+    kQuota,
     kNamesLatency,
     kNamesErrors,
     kNamesLoss,
@@ -65,7 +67,7 @@ struct Order {
   };
   static constexpr double kCertain = 1e9;
 
-  uint32_t subject = 0;  // A process; or microseconds, a share of kCertain, or an address.
+  uint32_t subject = 0;  // A process; or thousandths of a core, microseconds, a share of kCertain, or an address.
   uint16_t signal = 0;
   Kind kind = Kind::kStart;
   uint8_t zero = 0;

@@ -22,6 +22,7 @@
 #include "base/child_process.h"
 #include "guest/caught_signals.h"
 #include "guest/guest.h"
+#include "guest/vm/init/control_group.h"
 #include "guest/vm/init/init.h"
 #include "guest/vm/init/name_service.h"
 #include "guest/vm/init/proc_files.h"
@@ -57,7 +58,7 @@ bool take_on(const scenario::Bounds& bounds) {
   return std::ranges::all_of(bounds.limits, set_limit);
 }
 
-[[noreturn]] void become(const scenario::Guest& guest, uint32_t index) {
+[[noreturn]] void become(const scenario::Guest& guest, uint32_t index, const std::optional<ControlGroup>& group) {
   const scenario::Process& process = guest.processes[index];
   const scenario::User user = process.is_carrier() ? scenario::User::root() : guest.user;
   sigset_t none;
@@ -68,6 +69,9 @@ bool take_on(const scenario::Bounds& bounds) {
     const int null = open("/dev/null", O_WRONLY | O_CLOEXEC);
     dup2(null, STDOUT_FILENO);
     dup2(null, STDERR_FILENO);
+  }
+  if (group) {
+    group->join();
   }
   setpriority(PRIO_PROCESS, 0, 0);
   prctl(PR_SET_TIMERSLACK, kUsualTimerSlackNs);
@@ -107,7 +111,11 @@ class Supervisor {
         staging_(staging),
         last_pids_(guest_.processes.size()),
         awaited_port_(guest_.readiness.port),
-        names_(plan.names) {}
+        names_(plan.names) {
+    if (plan.has_control_group) {
+      group_.emplace(staging, guest_.cpu);
+    }
+  }
 
   // Returns when there is next something to do.
   Instant act() {
@@ -174,6 +182,8 @@ class Supervisor {
         return signal(order.subject, SIGKILL);
       case Order::Kind::kCorrupt:
         return corrupt_files(guest_.name);
+      case Order::Kind::kQuota:
+        return group_.value().set_quota(order.subject);
       case Order::Kind::kKillAll:
         kill(-1, SIGKILL);
         return;
@@ -196,7 +206,7 @@ class Supervisor {
       if (guest_.processes[process].role == scenario::Process::Role::kTake) {
         lift_read_only(guest_);
       }
-      become(guest_, process);
+      become(guest_, process, group_);
     }
     running_[pid] = process;
     next_look_ = last_start_ = now();
@@ -220,6 +230,7 @@ class Supervisor {
   std::map<pid_t, uint32_t> running_;
   uint16_t awaited_port_;
   std::optional<NameService> names_;
+  std::optional<ControlGroup> group_;
   guest::CaughtSignals caught_;
   Instant last_start_;
   Instant next_look_ = kNever;

@@ -23,11 +23,12 @@ using guest::Sighting;
 
 }  // namespace
 
-HostPath HostPath::root_of(GuestId guest) {
+HostPath HostPath::root_of(GuestId guest, uint32_t version) {
   HostPath top = root();
   if (!guest::world().scenario().guests[guest].image.empty()) {
     top.source_ = Source::kImage;
     top.guest_ = guest;
+    top.mount_ = version == 0 ? 0 : guest::world().scenario().guests[guest].mounts.size() + version;
     top.entry_ = rootfs::Index::kRoot;
   }
   return top;
@@ -52,7 +53,9 @@ bool HostPath::is_installed() const {
 
 const std::string& HostPath::image() const {
   const scenario::Guest& guest = guest::world().scenario().guests[guest_];
-  return mount_ == 0 ? guest.image : guest.mounts[mount_ - 1].image;
+  return mount_ == 0                     ? guest.image
+         : mount_ <= guest.mounts.size() ? guest.mounts[mount_ - 1].image
+                                         : guest.image_in(mount_ - guest.mounts.size());
 }
 
 uint64_t HostPath::inode_of(const rootfs::Entry& entry) const {
@@ -75,6 +78,12 @@ HostPath HostPath::operator/(std::string_view name) const {
     below.entry_ = found != nullptr ? index.number_of(*found) : kNoEntry;
   }
   return below;
+}
+
+HostPath HostPath::only_if_folder() const {
+  HostPath same = *this;
+  same.entry_ = entry() != nullptr && S_ISDIR(entry()->mode) ? entry_ : kNoEntry;
+  return same;
 }
 
 std::string HostPath::on_this_host() const {

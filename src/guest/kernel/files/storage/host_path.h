@@ -32,10 +32,12 @@ class HostPath {
   static HostPath root() { return {Source::kHost, ""}; }
   static HostPath bundle() { return {Source::kBundle, ""}; }
   // Its image, or else the host's tree.
-  static HostPath root_of(GuestId guest);
+  static HostPath root_of(GuestId guest, uint32_t version = 0);
   // The source of one of its mounts that has `from_image`.
   static HostPath mounted_from_image(GuestId guest, size_t mount);
   [[nodiscard]] HostPath operator/(std::string_view name) const;
+  // Within an image: the same, but it is not there unless it is a folder.
+  [[nodiscard]] HostPath only_if_folder() const;
   [[nodiscard]] bool on_host() const { return source_ == Source::kHost; }
   [[nodiscard]] bool bundled() const { return source_ == Source::kBundle; }
   [[nodiscard]] bool in_image() const { return source_ == Source::kImage; }
@@ -93,7 +95,7 @@ class HostPath {
   [[nodiscard]] HostFile readable_contents() const;
 
   Source source_;
-  uint16_t mount_ = 0;  // From 1, if the image is that of one of the guest's mounts.
+  uint16_t mount_ = 0;  // From 1, if the image is that of one of the guest's mounts. Its later versions follow.
   GuestId guest_ = 0;   // Whose image it is in, and its number there.
   uint32_t entry_ = kNoEntry;
   std::string path_;  // Empty, or starts with a slash.

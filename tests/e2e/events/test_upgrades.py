@@ -1,0 +1,143 @@
+"""A guest that is off gets a new image, command or disk."""
+
+import pytest
+import yaml
+
+from support.eventful import KINDS, happened, of_kind, shell
+from support.images import busybox_image, file, folder, hard_link, link
+
+BOTH_KINDS = pytest.mark.parametrize("kind", KINDS)
+# It says what it finds, and leaves its marks.
+SERVER = """#!/bin/sh
+echo VERSION $FLAVOUR $* / $(cat own /etc/edited /data/* /opt/* /usr/share/* /link /twin) / $(ls /usr/share)
+echo VERSION-wrote >>own; echo VERSION-wrote >>/data/log
+[ -e /usr/share/removed ] && rm /usr/share/removed && echo mine >/etc/edited
+sync; exec sleep 99
+"""
+
+
+def image(simclock, version, *more, **config):
+    members = [
+        *map(folder, ["app", "data", "usr", "usr/share"]),
+        file("app/server", SERVER.replace("VERSION", version), 0o755),
+        *(file(name, f"{version}-{name.split('/')[-1]}\n") for name in ["etc/edited", "data/seed", "usr/share/both"]),
+        file("usr/share/removed", "removed\n"),
+        file(f"usr/share/only-{version}"),
+        file(f"target-{version}", f"{version}-link\n"),
+        link("link", f"target-{version}"),
+        hard_link("twin", f"target-{version}"),
+    ]
+    config = {"workingdir": "/app", "cmd": ["./server"], "env": [f"FLAVOUR=of-{version}"], **config}
+    return busybox_image(simclock, *members, *more, **config)
+
+
+def upgradable(simclock, kind, events, **keys):
+    mounts = {"/data": {"volume": "data"}, "/opt/conf": {"text": "conf\n"}}
+    db = {**of_kind(kind), "image": image(simclock, "v1"), "mounts": mounts, "expect": "running", **keys}
+    return {"duration": "5s", "guests": {"db": db}, "events": events}
+
+
+def found(version, own="", log="", seed="v1", edited="mine", words="", opt="conf"):
+    is_fresh = edited != "mine"
+    shared = f"{version}-both" + " removed" * is_fresh
+    names = f"both only-{version}" + " removed" * is_fresh
+    line = f"{version} of-{version} {words} / {own} {edited} {log} {seed}-seed {opt} {shared} {version}-link"
+    return f"{line} {version}-link / {names}".split()
+
+
+def lines_of(run, guest="db"):
+    return [line.split() for line in run.stdout(guest).splitlines()]
+
+
+@pytest.mark.parametrize("kind", ["vm"])
+def test_a_new_image_goes_under_all_that_the_guest_has_written(simclock, kind):
+    tool = file("bin/migrate", "#!/bin/sh\necho migrated $FLAVOUR\n", 0o755)
+    new = image(simclock, "v2", folder("opt"), file("opt/new", "new\n"), tool)
+    scenario = upgradable(simclock, kind, [])
+    scenario["events"] = [
+        {"at": "1s", "kill": "db"},
+        {"at": "1.2s", "start": "db", "image": new},
+        {"at": "1.6s", "exec": "db", "command": "migrate"},
+        {"at": "2s", "kill": "db", "for": "100ms"},
+        {"at": "3s", "kill": "db", "for": "100ms", "image": scenario["guests"]["db"]["image"], "run": "./server back"},
+    ]
+    run = simclock.run(scenario)
+    wrote = ["v1-wrote", "v1-wrote v2-wrote", "v1-wrote v2-wrote v2-wrote"]
+    assert lines_of(run) == [
+        found("v1", edited="v1-edited"),
+        found("v2", wrote[0], wrote[0], opt="conf new"),
+        ["migrated", "of-v2"],
+        found("v2", wrote[1], wrote[1], opt="conf new"),
+        found("v1", wrote[2], wrote[2], words="back"),
+    ]
+    assert (run.files("db") / "own").read_text().split() == [*wrote[2].split(), "v1-wrote"]
+    assert happened(run, "renew") == [(1.2, "db"), (3, "db")] and run.summary["missed_events"] == 0
+    run.verify()
+    simclock.check_crash_changes_nothing(scenario, run, after=1.4)
+
+
+@pytest.mark.parametrize("kind", ["vm"])
+def test_an_empty_disk_is_as_at_the_first_boot_and_keeps_the_present_image(simclock, kind):
+    events = [
+        {"at": "1s", "kill": "db", "for": "100ms", "image": image(simclock, "v2")},
+        {"at": "2s", "kill": "db", "for": "100ms", "disk": "empty"},
+        {"at": "3s", "kill": "db", "disk": "empty"},
+    ]
+    run = simclock.run(upgradable(simclock, kind, events))
+    assert lines_of(run)[2:] == [found("v2", seed="v2", edited="v2-edited")]
+    assert not (run.files("db") / "own").exists()
+
+
+@BOTH_KINDS
+def test_one_disk_or_all_are_replaced(simclock, kind):
+    (simclock.folder / "given").write_text("given\n")
+    script = """echo $(cat given own /wal/log) $(head -c 3 /dev/sdc | tr -d '\\0')
+        echo own >own; echo changed >given; echo wal >/wal/log; printf raw | dd of=/dev/sdc conv=fsync; sync; sleep 99"""
+    disks = {"wal": {"at": "/wal"}, "data": {"device": "/dev/sdc"}}
+    renewals = [{}, {"disks": {"wal": "empty"}}, {"disks": {"data": "empty"}}, {"disk": "empty"}]
+    events = [{"at": f"{at + 1}s", "kill": "db", "for": "100ms", **each} for at, each in enumerate(renewals)]
+    db = shell(script, kind, files=["given"], disks=disks, expect="running")
+    run = simclock.run({"duration": "5s", "guests": {"db": db}, "events": events})
+    assert run.stdout("db") == "given\nchanged own wal raw\nchanged own raw\nchanged own wal\ngiven\n"
+
+
+def test_a_rolling_upgrade_of_programs_that_travel_is_written_out_as_it_was_drawn(simclock):
+    (simclock.folder / "v2").write_text("#!/bin/sh\necho v2 $* $ROLE $(cat kept); sleep 99\n")
+    (simclock.folder / "v2").chmod(0o755)
+    db = shell("echo up; echo kept >kept; sync; sleep 99", count=3, expect="running", env={"ROLE": "db"})
+    upgrade = {"for": "10ms..50ms", "run": "./v2 {{name}} {{index}}"}
+    events = [
+        {"when": {"printed": "up", "by": "db2"}, "delay": "0s..1s", "kill": ["db1", "db2"], **upgrade},
+        {"at": "2s", "kill": {"last_printed": "up", "among": "db0"}, **upgrade},
+    ]
+    scenario = {"duration": "3s", "guests": {"db": db}, "events": events}
+    run = simclock.run(scenario, hosts=3, cores=1)
+    assert [run.stdout(f"db{index}") for index in range(3)] == [f"up\nv2 db{i} {i} db kept\n" for i in range(3)]
+    assert simclock.run(scenario | yaml.safe_load(simclock("events", run.dir).stdout)).digest == run.digest
+
+
+def test_a_guest_that_is_not_off_is_missed(simclock):
+    events = [{"at": "1s", "kill": "db0"}, {"at": "2s", "start": "db", "run": "echo new"}]
+    run = simclock.run({"duration": "3s", "guests": {"db": shell("sleep 9", count=2, expect="any")}, "events": events})
+    assert (run.stdout("db0"), run.stdout("db1")) == ("new\n", "")
+    assert run.summary["missed_events"] == 1 and "db1 had not been off" in run.warnings[0]
+
+
+def test_what_cannot_be_meant_is_refused(simclock):
+    kill = {"at": "1s", "kill": "db", "for": "1s"}
+    new = image(simclock, "v2")
+    scenario = upgradable(simclock, "vm", [])
+    scenario["guests"]["plain"] = shell("sleep 9")
+    for events, complaint in [
+        ([kill | {"image": image(simclock, "v2", user="app")}], "give the guest a `user`"),
+        ([kill | {"image": image(simclock, "v2", workingdir="/")}], "give the guest a `workdir`"),
+        ([kill | {"image": image(simclock, "v2", cmd=["absent"])}], "unknown program 'absent'"),
+        ([kill | {"image": new, "kill": "plain"}], "began with no `image`"),
+        ([kill | {"image": new}, kill | {"run": "./server", "at": "3s"}], "say which `image`"),
+        ([kill | {"run": ["sleep 1", "sleep 2"]}], "there must be 1, and not 2"),
+        ([kill | {"run": {"command": "sleep 1", "expect": 3}}], "unknown key 'expect'"),
+        ([kill | {"disk": {"fsync": "1ms"}}], "can only be `empty`"),
+        ([kill | {"disks": {"wal": "empty"}}], "db has no disk called 'wal'"),
+        ([{"at": "1s", "crash": "db"}, {"at": "2s", "start": "db", "image": new}], "only a guest that is off"),
+    ]:
+        assert complaint in simclock("check", simclock.scenario_file(scenario | {"events": events}), status=2).stderr
