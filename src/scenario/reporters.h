@@ -12,7 +12,7 @@ struct ProcessId {
   GuestId guest = 0;
   uint32_t process = 0;  // In Guest::processes.
 
-  auto operator<=>(const ProcessId&) const = default;
+  auto operator<=>(const ProcessId&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
 };
 
 struct Cast {

@@ -263,8 +263,7 @@ class Shrinker {
     if (choices.empty()) {
       return {};
     }
-    if (const auto bare = if_valid(text_with({}));
-        bare && !trials_.find_first({1, [&](size_t) { return bare; }, fails})) {
+    if (auto bare = if_valid(text_with({})); bare && !trials_.find_first({1, [&](size_t) { return bare; }, fails})) {
       return {};
     }
     const auto passes = [&](size_t, const Summary& summary) {

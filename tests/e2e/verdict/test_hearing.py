@@ -5,6 +5,7 @@ import random
 import pytest
 
 from support.judging import SEEDS
+from support.open_bugs import on_the_way, open_bug
 from support.printing import shell
 from support.projects import both_kinds
 from support.small_programs import compile_c
@@ -195,6 +196,26 @@ def test_a_server_must_have_started_and_not_be_left_failed(simclock, kind, life)
     guests = {"db": SERVER, "c": shell(script, expect="running", kind=kind, **keys), "client": shell("true")}
     found = finding(simclock, checked(guests, *events, **{"from": "client"}))
     assert found.startswith(f"inconclusive: the server sh on c {fault}" if fault else "passed")
+
+
+@open_bug("the client has run once to its exit, which is all that the rule asks")
+@pytest.mark.parametrize(
+    "script, event",
+    [
+        ("echo stale >history", at(1, "kill")),
+        (
+            "echo $$ >pid; trap 'exit 0' TERM; sleep 2; echo stale >history",
+            at(1, "exec", command="sh -c 'kill $(cat pid)'"),
+        ),
+    ],
+    ids=["unsynced history", "signal from an exec"],
+)
+def test_a_report_that_an_event_takes_unseen_does_not_pass(simclock, script, event):
+    check = {"command": ["sh", "-c", '! grep -s stale "$0"/guests/c/files/history']}
+    with on_the_way():
+        assert finding(simclock, checked({"c": shell(script)}, check=check)).startswith("failed")
+        found = finding(simclock, checked({"c": shell(script)}, event, check=check))
+    assert not found.startswith("passed")
 
 
 def draw_client(draw, name):
