@@ -196,7 +196,9 @@ void describe_metrics(Summary& summary, const scenario::Scenario& scenario, cons
 }
 
 void describe_events(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results) {
-  const bool has_network_events = !scenario.network.changes.empty() || !scenario.network.partitions.empty();
+  const bool has_network_events =
+      !scenario.network.changes.empty() || !scenario.network.partitions.empty() ||
+      std::ranges::any_of(scenario.occurrences, [](const auto& each) { return !each.router_change.routers.empty(); });
   const bool has_events =
       has_network_events || !scenario.occurrences.empty() || records::may_restart(scenario) ||
       std::ranges::any_of(scenario.guests, [](const scenario::Guest& guest) { return !guest.events.empty(); });

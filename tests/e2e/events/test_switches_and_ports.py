@@ -61,6 +61,13 @@ def test_a_failed_leaf_cuts_its_guests_off_even_from_each_other(simclock, kind):
     assert "down=true on the router dc.leaf0" in (run.dir / "report.html").read_text()
 
 
+def test_the_only_switch_can_fail(simclock):
+    guests = {"a": shell("ping -c 3 -i 0.2 -W 1 b"), "b": shell("sleep 1")}
+    run = simclock.run({"duration": "5s", "guests": guests, "events": [down("switch", "100ms")]})
+    assert [packet["fate"] for packet in checked_trace(run) if packet["src"] == "a"].count("link_down") == 1
+    assert happened(run, "router") == [(0.1, "a", "b")]
+
+
 def test_routes_go_round_a_failed_spine(simclock):
     run = simclock.run(racks([down("dc.spine0")]))
     lost = [packet for packet in checked_trace(run) if packet["fate"] != "delivered"]
