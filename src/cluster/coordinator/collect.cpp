@@ -234,7 +234,7 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   Site site = site_of(folder, invocation, summary);
   std::vector<Contact> contacts = site.survey_run();
   const bool is_last_ledger_lost = lack_last_ledger(site.address_book(), contacts);
-  const Setup setup = fetch_known_setup(folder, site, contacts, summary);
+  const Setup setup = fetch_known_setup(folder, invocation, site, contacts, summary);
   // A file that lacks some hosts is a worse place to start calling than the one that the folder names.
   const auto is_listed = [&](const auto& each) { return !site.address_book().address_of(each.first).host.empty(); };
   if (summary.cluster_file.empty() || site.ledger().outcome ||

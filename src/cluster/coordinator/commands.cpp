@@ -185,7 +185,7 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
         fmt::format("the cluster file lacks {}, which was added to the run, so it is left out; list it to keep it",
                     address.text()));
   }
-  Setup stored = fetch_known_setup(folder, site, surveyed, summary);
+  Setup stored = fetch_known_setup(folder, invocation, site, surveyed, summary);
   if (summary.cluster_file.empty() || resumption.as_new_run || !lacking_quorum(site.ledger(), votes_of(surveyed))) {
     summary.cluster_file = cluster_file_for(invocation, summary);
     summary.cluster_file_is_hint = is_hint;

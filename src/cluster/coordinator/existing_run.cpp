@@ -17,7 +17,7 @@ namespace fs = std::filesystem;
 
 // Of the run's own. The command may have been given another cluster's file.
 size_t count_unheard_hosts(const ResultsFolder& folder, const Site& site, const std::vector<Contact>& contacts,
-                           const Summary& summary) try {
+                           const Summary& summary, const Invocation& invocation) try {
   std::set<std::string> heard;
   for (const HostId host : answering_hosts(contacts)) {
     heard.insert(site.address_book().address_of(host).text());
@@ -29,9 +29,15 @@ size_t count_unheard_hosts(const ResultsFolder& folder, const Site& site, const 
   const auto is_unheard = [&](const HostEntry& entry) {
     return !entry.address.empty() && entry.state != "drained" && !heard.contains(entry.address);
   };
-  return entries.empty() ? summary.hosts : std::ranges::count_if(entries, is_unheard);
+  if (!entries.empty()) {
+    return std::ranges::count_if(entries, is_unheard);
+  }
+  // A folder that `collect` has made knows its hosts only by its cluster file.
+  const bool is_own_file =
+      invocation.cluster_file.empty() || fs::equivalent(invocation.cluster_file, summary.cluster_file);
+  return summary.hosts - std::min<size_t>(summary.hosts, is_own_file ? heard.size() : 0);
 } catch (const std::runtime_error&) {
-  return summary.hosts;  // hosts.json is damaged.
+  return summary.hosts;  // hosts.json is damaged, or the cluster file is gone.
 }
 
 }  // namespace
@@ -87,8 +93,8 @@ Site site_of(const ResultsFolder& folder, const Invocation& invocation, const Su
                           : Site(cluster_file_for(invocation, summary), folder.path(), summary.hosts, summary.run);
 }
 
-Setup fetch_known_setup(const ResultsFolder& folder, const Site& site, const std::vector<Contact>& contacts,
-                        Summary& summary) {
+Setup fetch_known_setup(const ResultsFolder& folder, const Invocation& invocation, const Site& site,
+                        const std::vector<Contact>& contacts, Summary& summary) {
   try {
     Setup setup = site.fetch_setup(contacts);
     if (!folder.summary()) {
@@ -100,7 +106,7 @@ Setup fetch_known_setup(const ResultsFolder& folder, const Site& site, const std
     if (!kept) {
       throw InputError(error.what());
     }
-    if (kept->copies > 1 && count_unheard_hosts(folder, site, contacts, *kept) < 2) {
+    if (kept->copies > 1 && count_unheard_hosts(folder, site, contacts, *kept, invocation) < 2) {
       describe_lack_of_copies(*kept);
       describe_lack_of_copies(summary);
       folder.write(*kept);

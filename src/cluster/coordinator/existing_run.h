@@ -25,8 +25,8 @@ Site site_of(const ResultsFolder& folder, const Invocation& invocation, const Su
 
 // A run that neither the hosts nor the folder know of is a mistake in the command. If just its hosts have lost it, the
 // summary no longer claims their copies.
-Setup fetch_known_setup(const ResultsFolder& folder, const Site& site, const std::vector<Contact>& contacts,
-                        Summary& summary);
+Setup fetch_known_setup(const ResultsFolder& folder, const Invocation& invocation, const Site& site,
+                        const std::vector<Contact>& contacts, Summary& summary);
 
 // Before anything else is put in a new folder, or a command that is cut short would leave one that the next refuses.
 void name_run_in(const ResultsFolder& folder, const Summary& summary);

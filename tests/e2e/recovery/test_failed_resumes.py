@@ -20,6 +20,18 @@ def test_a_resume_that_finds_every_host_empty_claims_no_second_copy(make_rig):
     assert run.summary["copies"] == 1
 
 
+def test_nor_does_one_in_a_folder_that_collect_has_made(simclock, make_rig):
+    rig = make_rig(2)
+    run = stopped_at_a_checkpoint(rig, spread())
+    folder = simclock.fresh_path("results")
+    collected = rig.command("collect", folder, folder, cluster=rig.cluster_file(), run=run.summary["run"]).wait()
+    assert collected.summary["copies"] == 2
+    for host in rig.hosts:
+        shutil.rmtree(folder_of(rig, host, run))
+        rig.start_agent(host)
+    assert rig.resume(folder).wait(1).summary["copies"] == 1
+
+
 def test_a_try_at_a_new_run_that_is_killed_leaves_nothing_on_the_hosts(simclock, make_rig):
     rig = make_rig(2)
     run = stopped_at_a_checkpoint(rig, spread())
