@@ -211,8 +211,11 @@ TEST(Coordinators, AResumeTriesAgainIfTheOneThatItReplacesOutbidsIt) {
     const uint32_t firsts_id = schedule.ledger().version.epoch.coordinator;
     Command& second = schedule.resume();
     uint64_t promises = 0;
-    schedule.delay_of = [&](const Notice& notice) {
-      return std::holds_alternative<Outbid>(notice.body) && promises < schedule.hosts.size() ? 50ms : 0ms;
+    bool is_struck = false;
+    schedule.on_order = [&](const Order& order) {
+      if (std::holds_alternative<Prepare>(order.body) && !std::exchange(is_struck, true)) {
+        schedule.world.network.reset_connections(first.machine, 1);
+      }
     };
     schedule.on_notice = [&](const Notice& notice) {
       if (std::holds_alternative<Promised>(notice.body) && notice.epoch.coordinator != firsts_id &&
@@ -225,7 +228,7 @@ TEST(Coordinators, AResumeTriesAgainIfTheOneThatItReplacesOutbidsIt) {
     schedule.expect_completed(second);
     EXPECT_THAT(first.summary.reason, testing::HasSubstr("another coordinator"));
     schedule.on_notice = [](const Notice&) {};
-    schedule.delay_of = [](const Notice&) { return 0s; };
+    schedule.on_order = [](const Order&) {};
   });
 }
 

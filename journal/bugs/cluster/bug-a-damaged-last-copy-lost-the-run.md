@@ -33,6 +33,11 @@ for one. More parity moves that line, and at a whole copy it is a third copy, wh
 piece of a run that repeats, but not to `collect`, which runs nothing. It cannot give those of a run with `cpu: measured`, which hold the host's timings, nor a large file, which is an input.
 Each such loss is found by a checksum and named, and all before it is kept. tests/e2e/test_remaining_losses.py has each case, expected to fail.
 
+**The same in numbers.** A MiB is 256 blocks of 4 KiB, with 16 blocks of parity and their checksums, which are under 4 KiB. Damage that overwrites 18 blocks leaves 2^589,824 possible originals, and all that is stored about them has at most 557,056 bits.
+So on average at least 2^32,768 originals fit, and no code of this size can choose. The best code of this size, Reed and Solomon's over the whole MiB, would mend any 16 blocks, where ours mends any 2 and any 16 in a row.
+That gains only where a MiB has 3 to 16 scattered bad blocks. If each block rots by itself with a chance of one in a million, three fall into one of the 8 columns of a MiB with a chance of 8 × C(32, 3) × 10^-18, or 4 × 10^-14: once in 24 EiB of last copies.
+Damage that comes in bulk, as the tests' does, passes 16 blocks as easily as 2. So a better code would change a stored format and mend next to nothing more. `copies: 3` is the remedy that scales with the damage.
+
 **Open until [hosts were refilled](../../decisions/cluster/refilling-hosts.md),** from a tester of the cluster under faults. A try of `resume --as-new-run` that fails, as the first does when a log is lost, leaves its folder on the hosts, whose links keep the old
 checkpoint's room. A warning names it. No message removes a run from a host.
 

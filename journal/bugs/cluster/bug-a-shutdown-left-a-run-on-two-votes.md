@@ -18,4 +18,8 @@
 - Without the tie rule, the loss of either of two hosts would stop the run.
 - If SIGTERM left three votes, an agent that the run can spare would never exit.
 
+**The first was then built,** for 0.14.0: a host that had left and is back counted in elections, and in the commit of the new voters. In a seeded schedule `host2` left, and came back beside `host1`, behind a partition.
+On the other side the first coordinator went on with `host0` by the tie, and a host was added there. A `resume` on `host1` and `host2` won too. In four seeds of four both then saved at once, each about 3 s more in the next 10 s.
+That breaks the promise of one coordinator, so it was taken out. `{host0}` and `{host1, host2}` share no host, so any rule can make a quorum of only one of them. Choosing the second would let a host that was retired for good block a run of two.
+
 `test_a_run_goes_on_without_its_first_host_after_a_shutdown_host_by_host` is its expected failure.

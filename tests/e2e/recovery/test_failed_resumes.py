@@ -24,7 +24,7 @@ def test_nor_does_one_in_a_folder_that_collect_has_made(simclock, make_rig):
     rig = make_rig(2)
     run = stopped_at_a_checkpoint(rig, spread())
     folder = simclock.fresh_path("results")
-    collected = rig.command("collect", folder, folder, cluster=rig.cluster_file(), run=run.summary["run"]).wait()
+    collected = rig.collect(folder, run=run.summary["run"]).wait()
     assert collected.summary["copies"] == 2
     for host in rig.hosts:
         shutil.rmtree(folder_of(rig, host, run))
