@@ -209,17 +209,18 @@ struct GuestMount {
   std::string source;
   std::string volume;  // The name under which the results get the folder, if they do.
   bool read_only = false;
-  uint64_t size = 0;         // Of one in memory. 0 is half of the guest's memory.
-  uint32_t permissions = 0;  // Of a text or a new folder.
-  std::string image;         // Relative to the bundle.
-  bool is_copy = false;      // Another guest will fill it.
-  uint8_t disk = 0;          // If not 0, it is the whole of that disk.
+  uint64_t size = 0;          // Of one in memory. 0 is half of the guest's memory.
+  uint32_t permissions = 0;   // Of a text or a new folder.
+  std::string image;          // Relative to the bundle.
+  bool is_copy = false;       // Another guest will fill it.
+  uint8_t disk = 0;           // If not 0, it is the whole of that disk.
+  bool forbids_code = false;  // Linux's noexec, for one in memory.
 
   [[nodiscard]] bool in_memory() const { return kind == Kind::kInMemory; }
   // Otherwise it keeps what it has when an event brings another image.
   [[nodiscard]] bool follows_image() const { return kind == Kind::kWhatIsThere && volume.empty() && !is_copy; }
   SIMCLOCK_FIELDS(path, kind, source, volume, read_only, size, permissions, SinceFormat(7, image),
-                  SinceFormat(8, is_copy), SinceFormat(10, disk))
+                  SinceFormat(8, is_copy), SinceFormat(10, disk), SinceFormat(10, forbids_code))
 };
 
 // Whom a guest's programs start as. It is not root by default, because servers such as PostgreSQL refuse to run as

@@ -24,6 +24,8 @@ using Stage = events::StageNote::Stage;
 constexpr Duration kStartJitter = 100us;
 // No run waits for a server, so one may end while that is still obeying its `stop`. This is Docker's grace.
 constexpr Duration kTimeToLeave = 10s;
+// A process whose disk holds it outlasts SIGKILL, and keeps the ports that the next one needs.
+constexpr Duration kBetweenLooksAtTheDying = 10ms;
 // A program brings these on itself, so a death by one needs no event to explain it.
 constexpr std::array kOwnSignals{SIGABRT, SIGSEGV, SIGBUS,  SIGFPE,    SIGILL,  SIGTRAP, SIGSYS,
                                  SIGPIPE, SIGALRM, SIGPROF, SIGVTALRM, SIGXCPU, SIGXFSZ, SIGIO};
@@ -255,6 +257,7 @@ bool Services::crash(bool keeps_down) {
       service.is_recalled = false;
     }
     cut_off_family(process);
+    service.is_family_killed = true;
     if (is_due && keeps_down) {
       service.start = kNever;
       service.restarts.pending.reset();
@@ -310,7 +313,8 @@ void Services::act() {
       service.start = now + init_.spec().readiness.every;
     }
     if (service.start <= now) {
-      service.start = init_.turn_of(process);
+      const bool awaits_family = service.is_family_killed && init_.has_family(process);
+      service.start = awaits_family ? now + kBetweenLooksAtTheDying : init_.turn_of(process);
       service.stop = std::max(service.stop, service.start);
     }
     if (service.start <= now) {
@@ -374,6 +378,7 @@ void Services::sweep(size_t process) {
   for (size_t each = 0; each < services_.size(); ++each) {
     services_[each].is_swept |= services_[each].runs;
     cut_off_family(each);
+    services_[each].is_family_killed = true;
   }
   init_.kill_all();
 }

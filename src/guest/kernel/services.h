@@ -102,6 +102,7 @@ class Services {
     bool is_detached = false;             // It has finished, and left something running.
     bool is_crashed = false;              // A crash has killed it, or is about to.
     bool is_swept = false;                // So has the restart of another process.
+    bool is_family_killed = false;        // It does not start again until all of that has gone.
     bool is_kept_down = false;            // Until the end of a crash.
     bool is_recalled = false;             // The crash has ended before it had died.
     std::map<int, Instant> signals_sent;  // By events, with until when each may be the cause of its end.

@@ -189,7 +189,7 @@ bool AddressSpace::lift_guard(uint64_t address, PageAccess access) {
   if (region == nullptr) {
     return false;
   }
-  if (access == PageAccess::kStore && (region->protection & PROT_WRITE) != 0 && probes.on_store(*region, address)) {
+  if (access == PageAccess::kStore && (region->protection & PROT_WRITE) != 0 && meet_probe(*region, address)) {
     return true;
   }
   if (awaits_page(address, access)) {
@@ -450,12 +450,13 @@ Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   child->store_watch_.inherit(store_watch_);
   child->stack_limit = stack_limit;
   child->largest_commitment = largest_commitment;
+  child->counts_copies = counts_copies;
   count_pages();
   const bool watches_child = kinship.is_watched && touched.bytes() >= kLeastBytesWatchedFromAFork;
   child->kinship =
       watches_child ? Kinship{lineage_.number, {kAllAddresses}, true, true} : Kinship{.is_from_fork = true};
-  touched.share_with(child->touched);
-  probe_private_pages();
+  touched.share_with(child->touched, counts_copies ? child->lineage_.number : 0);
+  probe_private_pages({0, kUserAddressLimit});
   child->probes.inherit(probes);
   for (const Region& region : regions_.all()) {
     expect_stores(region, region.range);

@@ -154,11 +154,12 @@ class AddressSpace {
   ProgramLayout layout;
   TouchedPages touched;
   std::vector<Loan> borrowed;        // By the call that is being served. See `borrow`.
-  FaultProbes probes{store_watch_};  // Only under Execution::kPriced.
+  FaultProbes probes{store_watch_};  // Only under Execution::kPriced, or if it counts copies.
   mutable Kinship kinship;
   MemoryLock lock_of_new_mappings = MemoryLock::kNone;
   uint64_t largest_commitment = kGuestRamBytes;  // The most that one request may ask for.
   uint64_t stack_limit = 0;
+  bool counts_copies = false;  // Whether `touched` learns which pages it has ceased to share since a fork.
 
   // The rest are for this folder alone.
   // For a region that the host has just mapped or given a new protection: withholds the accesses that we must see.
@@ -207,7 +208,10 @@ class AddressSpace {
   void note_locks_in(Range range) const;
   // Before the host drops them.
   void release_pages(Range range);
-  void probe_private_pages();
+  [[nodiscard]] bool wants_probes() const;
+  void probe_private_pages(Range range);
+  // For a store that faulted. Returns whether a probe was the cause.
+  bool meet_probe(const Region& region, uint64_t address);
   void note_more_regions();
   void remove_probes(Range range);
   // In a child's own process, before anything else.

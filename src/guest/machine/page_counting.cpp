@@ -21,11 +21,11 @@ constexpr Range kEverywhere{0, kUserAddressLimit};
 // A process with more may need all the mappings that the host allows.
 constexpr size_t kMostRegionsBesideProbes = kMaxRegions / 4;
 
-bool wants_probes(const RegionTable& regions) {
-  return Machine::current().execution() == Execution::kPriced && regions.size() < kMostRegionsBesideProbes;
-}
-
 bool is_counted(const Region& region) { return !region.shared && (region.protection & PROT_WRITE) != 0; }
+
+bool takes_probes(const Region& region) {
+  return is_counted(region) && !region.ever_code && !region.omitted_on_fork && !region.wiped_on_fork;
+}
 
 int64_t faults_of_this_process() {
   rusage usage{};
@@ -83,22 +83,39 @@ void AddressSpace::release_pages(Range range) {
   remove_probes(range);
 }
 
-void AddressSpace::probe_private_pages() {
-  remove_probes(kEverywhere);
-  if (!wants_probes(regions_)) {
+bool AddressSpace::wants_probes() const {
+  return (counts_copies || Machine::current().execution() == Execution::kPriced) &&
+         regions_.size() < kMostRegionsBesideProbes;
+}
+
+void AddressSpace::probe_private_pages(Range range) {
+  remove_probes(range);
+  if (!wants_probes()) {
     return;
   }
   std::vector<Range> runs;
-  for (const Region& region : regions_.all()) {
-    if (is_counted(region) && !region.ever_code && !region.omitted_on_fork && !region.wiped_on_fork) {
-      touched.append_runs_in(region.range, runs);
+  for (const Region& region : regions_.overlapping(range)) {
+    if (takes_probes(region)) {
+      touched.append_shared_runs_in(region.range.within(range), runs);
     }
   }
   probes.add(runs);
-  for (const Region& region : regions_.all()) {
-    probes.guard(region, region.range);
+  for (const Region& region : regions_.overlapping(range)) {
+    probes.guard(region, region.range.within(range));
   }
   hosts_.note_more_mappings();
+}
+
+bool AddressSpace::meet_probe(const Region& region, uint64_t address) {
+  const std::optional<Range> stretch = probes.on_store(region, address);
+  if (stretch && counts_copies) {
+    for (const Region& each : regions_.overlapping(*stretch)) {
+      if (takes_probes(each)) {
+        touched.unshare(each.range.within(*stretch));
+      }
+    }
+  }
+  return stretch.has_value();
 }
 
 void AddressSpace::remove_probes(Range range) {

@@ -102,6 +102,9 @@ void AddressSpace::move_pages(const Region& source, Range moved, uint64_t to) {
     }
   }
   touched.move(moved, to);
+  if (counts_copies) {
+    probe_private_pages({to, to + moved.size()});
+  }
 }
 
 // At the top of a gap, a mapping that grows would have to move again each time. So it gets room to double.

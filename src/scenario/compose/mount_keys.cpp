@@ -74,14 +74,19 @@ class MountReader {
     }
   }
 
+  // Docker runs no program from one unless it is told to.
+  static Keys keys_of_tmpfs(const Field& source, bool runs_programs = false) {
+    return {text_node(source, "tmpfs", "true"), text_node(source, "exec", runs_programs ? "true" : "false")};
+  }
+
   void add_shared_memory() {
     const auto given = service_.field.find("shm_size");
     const bool is_given = given && given->as(parse_size) > 0;
     if (const auto ipc = service_.field.find("ipc"); is_given || !ipc || ipc->text() != "host") {
       const Field source = given.value_or(service_.field);
-      add({.written = source,
-           .target = "/dev/shm",
-           .contents = {text_node(source, "tmpfs", "true"), size_node(source, is_given ? given->text() : "64m")}});
+      Keys keys = keys_of_tmpfs(source);
+      keys.push_back(size_node(source, is_given ? given->text() : "64m"));
+      add({.written = source, .target = "/dev/shm", .contents = std::move(keys)});
     }
   }
 
@@ -91,14 +96,17 @@ class MountReader {
     const size_t colon = std::min(written.find(':'), written.size());
     std::vector<std::string> options;
     boost::split(options, written.substr(std::min(colon + 1, written.size())), boost::is_any_of(","));
-    Keys keys{text_node(tmpfs, "tmpfs", "true")};
+    const auto last_on_exec = std::find_if(options.rbegin(), options.rend(), [](const std::string& option) {
+      return option == "exec" || option == "noexec";
+    });
+    Keys keys = keys_of_tmpfs(tmpfs, last_on_exec != options.rend() && *last_on_exec == "exec");
     for (const std::string& option : options) {
       const std::string value = option.substr(option.find('=') + 1);
       if (option.starts_with("size=")) {
         keys.push_back(size_node(tmpfs, value));
       } else if (option.starts_with("mode=")) {
         keys.push_back(text_node(tmpfs, "mode", value));
-      } else if (!RE2::FullMatch(option, "|r[ow]|exec|(no)?(suid|dev|atime)|relatime")) {
+      } else if (!RE2::FullMatch(option, "|r[ow]|(no)?(exec|suid|dev|atime)|relatime")) {
         rules_.warn(tmpfs, fmt::format("the option {} has no effect", option));
       }
     }
@@ -124,7 +132,7 @@ class MountReader {
   }
 
   void read_tmpfs(Mount& mount) {
-    Keys& keys = mount.contents = {text_node(mount.written, "tmpfs", "true")};
+    Keys& keys = mount.contents = keys_of_tmpfs(mount.written);
     if (const auto options = mount.written.find("tmpfs")) {
       rules_.sort(*options, {.read = {"size", "mode"}});
       if (const auto size = options->find("size")) {

@@ -144,7 +144,7 @@ GuestMount read_settings_of_mount(const Field& entry, Bundle& bundle, const Gues
     return {.kind = Kind::kBundled, .source = entry.as(std::bind_front(&Bundle::add_with_links, &bundle))};
   }
   entry.allow_keys({"from", "text", "empty", "tmpfs", "from_image", "image", "same_as", "copy", "volume", "read_only",
-                    "size", "mode"});
+                    "size", "mode", "exec"});
   GuestMount mount{.read_only = entry.boolean_or("read_only", false)};
   const auto is = [&](Kind kind, uint32_t permissions) {
     if (std::exchange(mount.kind, kind) != Kind::kWhatIsThere) {
@@ -191,11 +191,13 @@ GuestMount read_settings_of_mount(const Field& entry, Bundle& bundle, const Gues
   allow_only_if(mount.kind == Kind::kOfImage, "image", "this key goes with `from_image`");
   allow_only_if(!guest.image.empty(), "same_as", "this key is only for a guest with an `image`");
   allow_only_if(mount.in_memory(), "size", "this key is only for `tmpfs: true`");
+  allow_only_if(mount.in_memory(), "exec", "this key is only for `tmpfs: true`");
   allow_only_if(mount.permissions != 0, "mode", "this key is only for `text`, `empty` or `tmpfs`");
   allow_only_if(!mount.in_memory(), "volume", "a volume is on the disk, so it cannot be a tmpfs");
   allow_only_if(mount.kind != Kind::kText && !mount.in_memory() && mount.kind != Kind::kSecondPlace, "copy",
                 "this key does not go with `text`, `tmpfs` or `same_as`");
   mount.is_copy = entry.find("copy").has_value();
+  mount.forbids_code = !entry.boolean_or("exec", true);
   entry.read("size", mount.size, parse_bytes);
   entry.read("mode", mount.permissions, parse_permissions);
   entry.read("volume", mount.volume, parse_volume_name);

@@ -67,3 +67,11 @@ def test_an_empty_entrypoint_or_command_leaves_the_images_command(simclock):
     keys = {"a": {"entrypoint": []}, "b": {"command": []}, "c": {"entrypoint": "echo other", "command": []}}
     said = words_of(simclock, project({name: {"image": "box", **each} for name, each in keys.items()}))
     assert said == {"a": ["own"], "b": ["entry", "echo", "own"], "c": ["other"]}
+
+
+@both_kinds
+def test_a_tmpfs_runs_programs_only_if_it_says_exec(simclock, kind):
+    add_image(simclock, "box")
+    script = "for at in /a /b /c /d /dev/shm; do echo >$at/x; chmod +x $at/x; $at/x 2>/dev/null; echo $?; done"
+    one = service(script, {"type": "tmpfs", "target": "/d"}, tmpfs=["/a", "/b:exec", "/c:exec,noexec"])
+    assert words_of(simclock, project({"s": one}, kind))["s"] == ["126", "0", "126", "126", "126"]

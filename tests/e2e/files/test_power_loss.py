@@ -99,7 +99,8 @@ def test_syncs_that_overlap_changes_save_what_they_began_with(simclock):
         saved, saved_label, overlapped = what_is_saved(log)
         assert overlapped > 50
         assert (pages, label) == (saved, saved_label), index
-        assert pages_used == sum(version != 0 for versions in saved.values() for version in versions), index
+        of_files, of_folder = sum(version != 0 for versions in saved.values() for version in versions), 1
+        assert pages_used == of_files + of_folder, index
 
 
 def test_attributes_and_times_go_back_with_the_data(simclock):

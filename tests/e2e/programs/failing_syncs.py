@@ -83,6 +83,7 @@ class Ordering:
         if start < len(present):
             self.free(start, MOST if end > len(present) else end)
             self.zero_at(start), self.zero_at(end)
+            self.size = max(self.size, min(end, len(present)))
 
     def begin_sync(self, start=0, end=MOST, only_data=False):
         """For one that fails too."""
@@ -111,6 +112,9 @@ def write(at, data):
 def journal(start, end, size=None):
     """Bytes that become zeros, and a new size."""
     ordering.punch(start, end) if size is None else ordering.resize(size)
+    if size is None and start < len(present):
+        # ext4 first journals a size that covers the hole.
+        steps.append((put, min(end, len(present)), b""))
     steps.append((zero, start, end, size))
     zero(present, start, end, size)
 

@@ -174,7 +174,7 @@ duration: 10s
 guests:
   s: {image: images/app, args: [env, "{{'{{'}}x}}"], user: db, memory: 1GiB, expect: warn,
       container: {networks: {p_default: [s, p-s-1]}},
-      mounts: {/dev/shm: {tmpfs: true, size: 64MiB}, /a: {from: a.conf, read_only: true}}}
+      mounts: {/dev/shm: {tmpfs: true, size: 64MiB, exec: false}, /a: {from: a.conf, read_only: true}}}
 events: [{at: 1s, kill: s}])");
   EXPECT_EQ(meaning_of(load(service("command: [env, '{{x}}'], user: db, mem_limit: 1g, volumes: [./a.conf:/a:ro]") +
                             "name: p\nx-simclock: {events: [{at: 1s, kill: s}]}")),

@@ -13,10 +13,17 @@ char Process::state_letter() const {
   if (zombie()) {
     return pid == kInitPid ? 'S' : 'Z';
   }
-  if (stopped) {
-    return 'T';
+  return threads_.front()->tid() == pid ? threads_.front()->state_letter() : stopped ? 'T' : 'Z';
+}
+
+std::vector<int> Process::tids_in_proc() const {
+  std::vector<int> tids{pid};
+  for (const Thread* thread : threads_) {
+    if (thread->tid() != pid) {
+      tids.push_back(thread->tid());
+    }
   }
-  return threads_.front()->tid() == pid ? threads_.front()->state_letter() : 'Z';
+  return tids;
 }
 
 Switches Process::switches() const {

@@ -35,6 +35,7 @@ class PinnedPages;
 class RingWork;
 class Timer;
 struct AsyncIoContexts;
+struct ExecImage;
 struct PathContext;
 
 // The parent of the scenario's processes and of orphans. It has no threads, and only look-ups by id find it.
@@ -50,6 +51,15 @@ struct ProcessSettings {
   bool dumpable = true;
   bool no_new_privileges = false;
   bool huge_pages_disabled = false;
+};
+
+// A process cannot finish an exit or an exec while one of these lives.
+struct HoldOnProcess {
+  HoldOnProcess() = default;
+  HoldOnProcess(const HoldOnProcess&) = delete;
+  ~HoldOnProcess() { release.notify(); }
+
+  WaitQueue release;
 };
 
 class Process {
@@ -72,6 +82,8 @@ class Process {
   std::shared_ptr<AsyncIoContexts> async_io;  // Null until io_setup.
   std::shared_ptr<RingWork> ring_work;        // Null until it uses an io_uring.
   std::shared_ptr<PinnedPages> pinned_pages;  // Null until it pins some.
+  std::shared_ptr<ExecImage> next_image;      // While an exec waits for the disk.
+  std::weak_ptr<HoldOnProcess> ring_hold;     // Of requests that the disk had as it began to leave its program.
 
   int pid = 0;
   int parent_pid = 0;  // Only the ProcessTable sets these two.
@@ -103,14 +115,18 @@ class Process {
   const Thread* parent_thread = nullptr;  // Whose end sends that. Null for a child of init.
   bool subreaper = false;
   bool has_execed = false;
+  bool has_begun_to_exit = false;
   bool holds_parent = false;  // From vfork until exec or exit.
   WaitQueue child_changes;
   WaitQueue exit_waiters;
+  WaitQueue thread_exits;
 
   [[nodiscard]] Kernel& kernel() const { return kernel_; }
   // In order of creation.
   [[nodiscard]] const std::list<Thread*>& threads() const { return threads_; }
   [[nodiscard]] bool zombie() const { return threads_.empty(); }
+  // As on Linux, a main thread that has ended still counts, as a zombie.
+  [[nodiscard]] std::vector<int> tids_in_proc() const;
   // Its main thread's letter in /proc: R, D, S, T or Z.
   [[nodiscard]] char state_letter() const;
   [[nodiscard]] Switches switches() const;

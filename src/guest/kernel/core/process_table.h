@@ -55,6 +55,8 @@ class ProcessTable {
   void make_leader(Thread& thread);
   void remove(Thread& thread);
   void remove(Process& process);
+  // For a boot, which gives out the same pids as the last one did.
+  void start_pids_again() { last_pid_ = kFirstPid - 1; }
 
   void set_parent(Process& process, int parent_pid);
   void set_group(Process& process, int group);
@@ -66,6 +68,8 @@ class ProcessTable {
   WaitQueue signal_arrivals;  // Told of every signal that is queued, for any process.
 
  private:
+  static constexpr int kFirstPid = 100;
+
   struct OwnedThread {
     std::unique_ptr<Thread> thread;
     std::list<Thread*>::iterator place;  // In its process.
@@ -82,7 +86,7 @@ class ProcessTable {
   ProcessIndex by_parent_;
   ProcessIndex changed_by_parent_;
   ProcessIndex by_group_;
-  int last_pid_ = 99;
+  int last_pid_ = kFirstPid - 1;
 };
 
 }  // namespace simclock::kernel

@@ -126,7 +126,28 @@ Sleep Thread::kind_of_sleep() const {
   return call.awaits_child ? Sleep::kForChild : Sleep::kForDisk;
 }
 
+bool Thread::sleep_while_held() {
+  if (!is_held_by_disk()) {
+    return false;
+  }
+  call.deadline = call.deadline == kNever ? call.held_until : std::max(call.deadline, call.held_until);
+  call.deadline_base = call.holding_disk;
+  sleep();
+  return true;
+}
+
+void Thread::doom() {
+  is_doomed_ = true;
+  if (!is_held_by_disk()) {
+    step = Step::kExit;
+    wake();
+  }
+}
+
 char Thread::state_letter() const {
+  if (process_.stopped && !defers_stop()) {
+    return 'T';
+  }
   const Sleep sleep = run_entry_.sleep;
   return runnable() || sleep == Sleep::kSpinning ? 'R' : sleep == Sleep::kInterruptible ? 'S' : 'D';
 }

@@ -38,7 +38,7 @@ struct WriteTurn;
 enum class OnSignal : uint8_t {
   kRestart,        // EINTR, or begin again under SA_RESTART.
   kInterrupt,      // Always EINTR.
-  kIgnore,         // It waits, as for the disk. Only death ends it.
+  kIgnore,         // It waits, as for the disk. At most death ends it: see Thread::is_held_by_disk.
   kAlwaysRestart,  // It begins again after the handler.
 };
 
@@ -58,6 +58,7 @@ struct CallState {
   bool was_stopped = false;   // Since its last attempt, and the call has yet to end for that.
   bool was_resumed = false;   // Linux would have left it for a stop or a signal, and entered it again.
   bool awaits_child = false;  // After vfork.
+  bool defers_death = false;  // Its last attempt ended in a wait that Linux lets no signal end, not even SIGKILL.
   Instant deadline = kNever;  // Set it on the first attempt: the thread is woken then.
   TimeBase deadline_base{};
   TimeBase holding_disk = TimeBase::kDisk;   // That of `held_until`, `source_due` and a wait for a page.
@@ -81,8 +82,6 @@ struct CallState {
   std::optional<SignalSet> saved_mask;  // See use_signal_mask_for_call.
 
   // For the next attempt that time alone makes due.
-  // Others wait for it, so it goes on to its end even if its process is stopped.
-  [[nodiscard]] bool holds_a_turn() const { return write_turn || position_turn; }
   void set_alarm(Timer& alarm) const;
   void retime(const DeadlineMover& moved);
 };
@@ -166,6 +165,11 @@ class Thread {
     wait_again_ = wait_again;
     return {};
   }
+  // The same for a wait that the thread must see to its end, even if it is killed.
+  Blocked block_unkillably() {
+    call.defers_death = true;
+    return block(OnSignal::kIgnore);
+  }
   [[nodiscard]] bool deadline_passed() const { return call.deadline <= kernel_.now(); }
   // No signal ends a call that the thread attempts aside.
   [[nodiscard]] bool signal_pending() const { return signal_pending_ && wait_taker_ == nullptr; }
@@ -191,7 +195,21 @@ class Thread {
       kernel_.scheduler().add(run_entry_, kernel_.now());
     }
   }
-  // The state's letter in /proc, unless its process is stopped: R, D or S.
+  // Whether it is in Linux's uninterruptible sleep, in which it can neither stop nor die.
+  [[nodiscard]] bool is_held_by_disk() const {
+    return step == Step::kCall ? call.defers_death : call.held_until > kernel_.now();
+  }
+  // Whether its call goes on though its process is stopped: it waits for the disk, or others wait for its turn.
+  [[nodiscard]] bool defers_stop() const {
+    return is_held_by_disk() || call.disk_wait || (step == Step::kPagedIn && !deadline_passed()) || call.write_turn ||
+           call.position_turn;
+  }
+  // Outside any call, sleeps until `call.held_until` if that is ahead. Returns whether it does.
+  bool sleep_while_held();
+  // Its next step is to exit, as soon as the disk lets go of it.
+  void doom();
+  [[nodiscard]] bool is_doomed() const { return is_doomed_; }
+  // The state's letter in /proc: R, D, S or T.
   [[nodiscard]] char state_letter() const;
   [[nodiscard]] const Switches& switches() const { return run_entry_.switches; }
   [[nodiscard]] Duration time_in_run_queue() const;
@@ -272,6 +290,7 @@ class Thread {
   OnSignal on_signal_ = OnSignal::kRestart;
   bool signal_pending_ = false;
   bool credentials_displaced_ = false;
+  bool is_doomed_ = false;
 
  public:
   Step step = Step::kRun;

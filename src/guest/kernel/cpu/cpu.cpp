@@ -130,7 +130,7 @@ SIMCLOCK_INLINE_WHEN_LINKED machine::AddressSpace* Cpu::step(Instant limit) {
   Thread& thread = *next;
   const Process& process = thread.process();
   thread.spin.unlink();
-  if (process.stopped && !thread.call.holds_a_turn()) [[unlikely]] {
+  if (process.stopped && !thread.defers_stop()) [[unlikely]] {
     report_stop_if_whole(thread.process());
     thread.park();
     return nullptr;
@@ -165,18 +165,26 @@ SIMCLOCK_INLINE_WHEN_LINKED machine::AddressSpace* Cpu::step(Instant limit) {
       break;
     case Step::kSpun:
     case Step::kPagedIn:
-      thread.end_call();
-      thread.step = Step::kRun;
+      if (!thread.sleep_while_held()) {
+        thread.end_call();
+        thread.step = Step::kRun;
+      }
       break;
     case Step::kBegin:
       begin_thread(thread);
       break;
     case Step::kLoad:
-      finish_exec(thread);
+      if (!thread.sleep_while_held()) {
+        thread.end_call();
+        thread.is_doomed() ? thread.doom() : finish_exec(thread);
+      }
       return nullptr;
     case Step::kExit:
       exit(thread);
       return nullptr;
+  }
+  if (thread.is_doomed()) [[unlikely]] {
+    thread.doom();
   }
   if (process.has_ring_work && !thread.runnable()) [[unlikely]] {
     process.ring_work->wake_a_thread(thread.tid());
@@ -350,6 +358,7 @@ void Cpu::attempt_call(Thread& thread) {
   // It may have written what they wait for. Any sooner, and one could retake a lock before this could wait for it.
   kernel_.scheduler().spinners.notify();
   thread.drop_waits();
+  thread.call.defers_death = false;
   thread.bring_credentials();
   thread.process().memory->borrowed.clear();
   kernel_.machine().serves_call = true;
@@ -363,6 +372,7 @@ void Cpu::attempt_call(Thread& thread) {
       traced_ ? attempt_traced(thread, syscalls, handler, registers.rax, arguments) : handler(thread, arguments);
   kernel_.machine().serves_call = false;
   const Instant held_until = thread.call.held_until;
+  const TimeBase holding_disk = thread.call.holding_disk;
   if (thread.step != Step::kCall) [[unlikely]] {
     thread.end_call();
   } else if (!result.blocked()) {
@@ -377,6 +387,7 @@ void Cpu::attempt_call(Thread& thread) {
   }
   if (const auto& memory = thread.process().memory;
       memory && (!memory->borrowed.empty() || held_until != Instant::min())) [[unlikely]] {
+    thread.call.holding_disk = holding_disk;  // The end of the call has cleared it.
     wait_for_borrowed_pages(thread, held_until);
   }
 }
@@ -415,11 +426,13 @@ void Cpu::run_handler(Thread& thread, const siginfo_t& info, SignalSet mask_to_r
 
 void Cpu::exit(Thread& thread) {
   Process& process = thread.process();
-  if ((process.exit_status || process.threads().size() == 1) && !has_paid_to_leave(thread)) {
+  const int own_status = W_EXITCODE(thread.context.registers.rdi & 0xff, 0);
+  const bool ends_process = process.exit_status || process.threads().size() == 1;
+  if (ends_process && (is_kept_from_exit(thread, own_status) || !has_paid_to_leave(thread))) {
     return;
   }
   if (!process.exit_status) {
-    exit_thread(thread, W_EXITCODE(thread.context.registers.rdi & 0xff, 0));
+    exit_thread(thread, own_status);
     return;
   }
   if (traced_) {

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <set>
 
 #include "guest/core_folder.h"
@@ -49,8 +50,13 @@ void CoreDumps::note_death(Process& process, int status) {
   if (crashes_.size() == kMostCrashes) {
     crashes_.pop_back();
   }
-  crashes_.push_back(
-      dump(process, guest::kCrashFolderPrefix + std::to_string(process.pid), process.signalled_tid, WTERMSIG(status)));
+  // An earlier boot may have had the same pid.
+  const std::string name = guest::kCrashFolderPrefix + std::to_string(process.pid);
+  std::string folder = name;
+  for (int repeat = 2; std::ranges::count(crashes_, folder, &Dump::folder) > 0; ++repeat) {
+    folder = name + "." + std::to_string(repeat);
+  }
+  crashes_.push_back(dump(process, std::move(folder), process.signalled_tid, WTERMSIG(status)));
 }
 
 void CoreDumps::take_snapshot() {

@@ -31,4 +31,13 @@ void AsyncIoContext::InFlight::on_expiry() {
   context.in_flight_.erase(place);
 }
 
+AsyncIoContext* AsyncIoContexts::one_at_disk() {
+  for (auto& [id, context] : by_id) {
+    if (context.is_at_disk()) {
+      return &context;
+    }
+  }
+  return nullptr;
+}
+
 }  // namespace simclock::kernel

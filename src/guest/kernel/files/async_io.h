@@ -54,6 +54,9 @@ class AsyncIoContext {
 
 // One process's, by id.
 struct AsyncIoContexts {
+  // Null if the disk has no request of any.
+  AsyncIoContext* one_at_disk();
+
   std::map<aio_context_t, AsyncIoContext> by_id;
 };
 

@@ -3,7 +3,6 @@
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/process.h"
 #include "guest/kernel/crash/core_dumps.h"
-#include "guest/kernel/files/async_io.h"
 #include "guest/kernel/files/corruption.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/export.h"
@@ -107,17 +106,7 @@ Result<uint64_t> FileSystem::find_socket_node(Process& process, std::string_view
   return node->inode();
 }
 
-void FileSystem::finish_async_io_of(Process& process) {
-  if (process.async_io) {
-    orphaned_io_.push_back(std::move(process.async_io));
-  }
-  std::erase_if(orphaned_io_, [](const auto& contexts) {
-    return std::ranges::none_of(contexts->by_id, [](const auto& entry) { return entry.second.is_at_disk(); });
-  });
-}
-
 void FileSystem::lose_power() {
-  orphaned_io_.clear();
   volume_->lose_unsynced_changes();
   layout_->renew_memory_mounts();
 }

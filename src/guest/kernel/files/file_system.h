@@ -15,7 +15,6 @@ struct Corruption;
 
 namespace simclock::kernel {
 
-struct AsyncIoContexts;
 class CoreDumps;
 class File;
 class Kernel;
@@ -57,9 +56,6 @@ class FileSystem {
   Result<uint64_t> create_socket_node(Process& process, std::string_view path, uint32_t mode);
   Result<uint64_t> find_socket_node(Process& process, std::string_view path);
 
-  // For an exit or an exec. What the disk has goes on without the process.
-  void finish_async_io_of(Process& process);
-
   // Power loss, once every process is gone: what was not synced is lost.
   void lose_power();
   // While the power is off. That disk becomes as it was at the start; 0 is the guest's own.
@@ -81,7 +77,6 @@ class FileSystem {
   std::unique_ptr<Volume> volume_;
   std::unique_ptr<TreeLayout> layout_;
   std::unique_ptr<CoreDumps> core_dumps_;
-  std::vector<std::shared_ptr<AsyncIoContexts>> orphaned_io_;
 };
 
 }  // namespace simclock::kernel

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "guest/kernel/core/process_table.h"
+#include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/tree/volume.h"
@@ -80,9 +81,11 @@ bool may_exceed_limit(Kernel& kernel) {
                                          limit_of(kernel);
 }
 
-// Any of them may be about to go with a process that is bound to exit.
+// Any of them may be about to go with a process that is bound to exit, unless the disk keeps that waiting.
 uint64_t lasting_buffer_bytes(Kernel& kernel) {
-  const auto is_leaving = [](const Process* process) { return process->memory && process->exit_status; };
+  const auto is_leaving = [](const Process* process) {
+    return process->memory && process->exit_status && std::ranges::any_of(process->threads(), &Thread::runnable);
+  };
   return std::ranges::any_of(kernel.processes().all(), is_leaving) ? 0 : kernel.buffers().bytes();
 }
 

@@ -59,6 +59,9 @@ Status choose_backing(Thread& thread, int descriptor, machine::MapRequest& reque
     request.offset = TRY(file->offset_to_map(request.offset));
     request.file = TRY(file->mappable(request.protection, shared));
     auto* regular = dynamic_cast<RegularFile*>(file->node());
+    if (regular != nullptr && (request.protection & PROT_EXEC) != 0 && regular->is_forbidden_as_code()) {
+      return Errno{EPERM};
+    }
     if (regular != nullptr && request.file) {
       RegularFile::keep_open(*request.file, TRY(thread.share_file(descriptor)));
     }
@@ -164,7 +167,16 @@ SyscallResult sys_munmap(Thread& thread, uint64_t address, uint64_t length) {
   return after_growth(thread, sparing_pinned_pages(thread.process(), {Range{address, address + length}}, unmap));
 }
 
+bool is_forbidden_as_code(const machine::Region& region) {
+  const RegularFile* file = region.file ? RegularFile::behind(*region.file) : nullptr;
+  return file != nullptr && file->is_forbidden_as_code();
+}
+
 SyscallResult sys_mprotect(Thread& thread, uint64_t address, uint64_t length, int protection) {
+  if ((protection & PROT_EXEC) != 0 && address < address + length &&
+      std::ranges::any_of(memory_of(thread).regions().overlapping({address, address + length}), is_forbidden_as_code)) {
+    return Errno{EACCES};
+  }
   const Range writable = writable_pages(address, length, protection);
   if (!may_make_writable(thread.process(), writable)) {
     return Errno{ENOMEM};

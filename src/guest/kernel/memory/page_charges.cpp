@@ -59,6 +59,9 @@ uint64_t take_unpaid(PageAccount& account, uint64_t pages) {
   return pages - paid;
 }
 
+// The others have probes only to keep to their `memory`. A measured guest pays for the host's own faults.
+bool pays_for_probes(const Kernel& kernel) { return kernel.spec().cpu.model == scenario::Cpu::Model::kModelled; }
+
 // Takes in what counts have found, and returns its price.
 Duration collect(Process& process) {
   const uint64_t pages = std::exchange(process.memory->touched.pages_added, 0);
@@ -214,6 +217,10 @@ Duration attend_to_pages(Thread& thread, Duration stretch) {
 void note_probed_faults(Process& process, Duration stretch) {
   PageAccount& account = process.pages;
   if (const uint64_t faults = std::exchange(process.memory->probes.faults, 0); faults > 0) [[unlikely]] {
+    enforce_memory_limit(process.kernel());
+    if (!pays_for_probes(process.kernel())) {
+      return;
+    }
     const Duration end = account.ran + stretch;
     account.debt += process.kernel().cost_of(&Profile::page_touched, faults);
     account.repaid_by = account.ran + (end - std::exchange(account.last_probe, end));
@@ -262,8 +269,9 @@ void note_leaving(Process& process) {
     machine::TouchedPages& touched = process.memory->touched;
     process.memory->count_pages();
     account.own = account.own.with({touched.pages_added, touched.peak_bytes()});
+    const uint64_t probed = std::exchange(process.memory->probes.faults, 0);
     process.kernel().charge(&Profile::page_touched, take_unpaid(account, std::exchange(touched.pages_added, 0)) +
-                                                        std::exchange(process.memory->probes.faults, 0));
+                                                        (pays_for_probes(process.kernel()) ? probed : 0));
     // A shared page is only unmapped, which takes about half of what forking it did.
     const uint64_t shared = touched.shared_bytes() / machine::kPageSize;
     process.kernel().charge(&Profile::page_forked, shared / 2);

@@ -22,6 +22,7 @@ inline Instant pages_need_attention_at(const Process& process, Instant now) {
 }
 
 // For each stop of a thread that repeats, before `note_burst`. Adds what stores to probes stand for to the debt.
+// It may doom the process.
 void note_probed_faults(Process& process, Duration stretch);
 
 // For each stop of a thread, with what it has run since its last clock read. It may doom the process.

@@ -155,6 +155,9 @@ void wait_for_borrowed_pages(Thread& thread, Instant held_until) {
       answered = std::max(answered, make_dirty(thread, range));
     }
   }
+  if ((thread.step == Step::kRun || thread.step == Step::kLoad) && held_until > thread.kernel().now()) {
+    thread.call.held_until = held_until;
+  }
   if (thread.step == Step::kRun && thread.runnable()) {
     sleep_until(thread, answered);
   }

@@ -20,6 +20,14 @@
 #include "guest/machine/machine.h"
 
 namespace simclock::kernel {
+
+// All that the new program needs, found while failing is still possible.
+struct ExecImage {
+  machine::Program program;
+  machine::ElfInfo elf;
+  std::shared_ptr<File> file;
+};
+
 namespace {
 
 constexpr int kMaxScriptDepth = 5;
@@ -28,13 +36,6 @@ constexpr uint64_t kLeastStackBytes = 512 << 10;
 constexpr uint64_t kMaxStackBytes = 1 << 30;
 constexpr size_t kNameLength = 15;
 constexpr std::string_view kBlanks = " \t";
-
-// All that the new program needs, found while failing is still possible.
-struct Image {
-  machine::Program program;
-  machine::ElfInfo elf;
-  std::shared_ptr<File> file;
-};
 
 std::string_view trim(std::string_view text) {
   text.remove_prefix(std::min(text.find_first_not_of(kBlanks), text.size()));
@@ -95,8 +96,8 @@ void choose_ids(const Process& process, const Attributes& file, machine::Program
   program.effective_gid = (mode & (S_ISGID | S_IXGRP)) == (S_ISGID | S_IXGRP) ? file.gid : who.effective_gid;
 }
 
-Result<Image> find_image(Process& process, ExecRequest request) {
-  Image image;
+Result<ExecImage> find_image(Process& process, ExecRequest request) {
+  ExecImage image;
   machine::Program& program = image.program;
   program.path = visible_path(request);
   if (request.arguments.empty()) {
@@ -126,7 +127,6 @@ Result<Image> find_image(Process& process, ExecRequest request) {
 // Drops all that does not outlive an exec.
 void shed_old_program(Thread& thread) {
   Process& process = thread.process();
-  exit_other_threads(thread);
   release_futexes(thread);
   thread.kernel().processes().make_leader(thread);
   if (process.descriptors.use_count() > 1) {
@@ -145,7 +145,7 @@ void shed_old_program(Thread& thread) {
   release_parent(process);
 }
 
-void take_identity(Thread& thread, const Image& image) {
+void take_identity(Thread& thread, const ExecImage& image) {
   Process& process = thread.process();
   const std::string& path = image.program.path;
   process.name = thread.name = path.substr(path.rfind('/') + 1, kNameLength);
@@ -160,6 +160,45 @@ void take_identity(Thread& thread, const Image& image) {
   process.settings.registered_barriers = 0;
   process.exit_signal = SIGCHLD;
   process.has_execed = true;
+}
+
+// The old program is gone, and the thread's next step is Step::kLoad.
+Status begin_exec(Thread& thread, ExecImage image) {
+  Process& process = thread.process();
+  shed_old_program(thread);
+  take_identity(thread, image);
+  process.async_io.reset();
+  process.pinned_pages.reset();
+  note_leaving(process);
+  process.memory.reset();
+  Result<std::shared_ptr<machine::AddressSpace>> memory = thread.kernel().machine().new_address_space(image.elf);
+  if (!memory) {
+    // Past this point Linux too has no program to return to.
+    thread.kernel().warn("the host had no room for another process");
+    doom(process, SIGSEGV);
+    return memory.error();
+  }
+  process.memory = std::move(*memory);
+  process.memory->largest_commitment = std::max(total_memory(thread.kernel()), machine::kGuestRamBytes);
+  process.memory->counts_copies = has_memory_limit(thread.kernel());
+  thread.program = std::make_unique<machine::Program>(std::move(image.program));
+  if (!process.exit_status) {
+    thread.step = Step::kLoad;
+  }
+  return {};
+}
+
+// As on Linux, the other threads are killed first, and nothing is closed until the disk has let go of the process.
+SyscallResult exec_when_alone(Thread& thread) {
+  Process& process = thread.process();
+  if (process.threads().size() > 1) {
+    thread.wait_on(process.thread_exits);
+    return thread.block(OnSignal::kIgnore);
+  }
+  if (waits_for_async_io(thread)) {
+    return thread.block(OnSignal::kIgnore);
+  }
+  return begin_exec(thread, std::move(*std::exchange(process.next_image, nullptr)));
 }
 
 // `room` is what is left of the limit on arguments and environment together.
@@ -188,12 +227,19 @@ SyscallResult sys_execveat(Thread& thread, int folder, UserString path, UserPtr<
   if ((flags & ~(AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW)) != 0) {
     return Errno{EINVAL};
   }
+  if (thread.call.retried) {
+    return exec_when_alone(thread);
+  }
   auto room = static_cast<int64_t>(stack_bytes(thread.process()) / 4);
   ExecRequest request{.folder = folder, .flags = flags};
   request.path = TRY(machine::read_user_string(path.address, PATH_MAX));
   request.arguments = TRY(read_strings(arguments, room));
   request.environment = TRY(read_strings(environment, room));
-  return begin_exec(thread, std::move(request));
+  Process& process = thread.process();
+  process.next_image = std::make_shared<ExecImage>(TRY(find_image(process, std::move(request))));
+  exit_other_threads(thread);
+  drop_ring_work(process, thread.tid());
+  return exec_when_alone(thread);
 }
 
 SyscallResult sys_execve(Thread& thread, UserString path, UserPtr<UserString> arguments,
@@ -209,32 +255,6 @@ void drop_process(Thread& thread) {
 }
 
 }  // namespace
-
-Status begin_exec(Thread& thread, ExecRequest request) {
-  Process& process = thread.process();
-  Image image = TRY(find_image(process, std::move(request)));
-  shed_old_program(thread);
-  take_identity(thread, image);
-  process.kernel().files().finish_async_io_of(process);
-  process.ring_work.reset();
-  process.pinned_pages.reset();
-  note_leaving(process);
-  process.memory.reset();
-  Result<std::shared_ptr<machine::AddressSpace>> memory = thread.kernel().machine().new_address_space(image.elf);
-  if (!memory) {
-    // Past this point Linux too has no program to return to.
-    thread.kernel().warn("the host had no room for another process");
-    doom(process, SIGSEGV);
-    return memory.error();
-  }
-  process.memory = std::move(*memory);
-  process.memory->largest_commitment = std::max(total_memory(thread.kernel()), machine::kGuestRamBytes);
-  thread.program = std::make_unique<machine::Program>(std::move(image.program));
-  if (!process.exit_status) {
-    thread.step = Step::kLoad;
-  }
-  return {};
-}
 
 void finish_exec(Thread& thread) {
   thread.kernel().charge(&scenario::Profile::exec);
@@ -266,7 +286,8 @@ Result<int> spawn_process(Kernel& kernel, ExecRequest request, const scenario::U
     process.limits[resource] = {soft, hard};
   }
   watch_cpu_limits(process);
-  if (const Status begun = begin_exec(thread, std::move(request)); !begun) {
+  Result<ExecImage> image = find_image(process, std::move(request));
+  if (const Status begun = image ? begin_exec(thread, std::move(*image)) : image.error(); !begun) {
     drop_process(thread);
     return begun.error();
   }

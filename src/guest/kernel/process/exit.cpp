@@ -5,10 +5,14 @@
 
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/crash/core_dumps.h"
+#include "guest/kernel/files/async_io.h"
 #include "guest/kernel/files/descriptor_table.h"
+#include "guest/kernel/files/disk/disk.h"
+#include "guest/kernel/files/file.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/output_file.h"
 #include "guest/kernel/files/terminal/terminal.h"
+#include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/futex/futex.h"
 #include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/process/lifecycle.h"
@@ -16,14 +20,16 @@
 #include "guest/kernel/signals/signals.h"
 #include "guest/kernel/sysv/system_v.h"
 #include "guest/kernel/time/process_timers.h"
+#include "guest/kernel/uring/ring_work.h"
 
 namespace simclock::kernel {
 namespace {
 
 void release_resources(Process& process) {
   process.timers.reset();
-  process.kernel().files().finish_async_io_of(process);
+  process.async_io.reset();
   process.ring_work.reset();
+  process.next_image.reset();
   process.pinned_pages.reset();
   if (process.terminal) {
     process.terminal->release(process);
@@ -134,7 +140,34 @@ void remove_thread(Thread& thread) {
   release_futexes(thread);
   thread.kernel().system_v().remove_sleeper(thread);
   pass_on_signals(thread, ~SignalSet{0});
+  Process& process = thread.process();
   thread.kernel().processes().remove(thread);
+  process.thread_exits.notify();
+}
+
+// Its last close frees its pages, and has to wait for those that the disk has.
+bool is_deleted_and_at_disk(File* open) {
+  auto* file = open != nullptr && open->backing_node() && open->backing_node()->deleted()
+                   ? dynamic_cast<RegularFile*>(open->backing_node().get())
+                   : nullptr;
+  return file != nullptr && file->is_on_disk() && file->pages()->disk().is_moving(file->pages()->all());
+}
+
+// As on Linux, its locks go first, and then its files from the last descriptor down. Those below one that holds the
+// thread stay open meanwhile.
+void close_files_that_wait(Thread& thread) {
+  Process& process = thread.process();
+  DescriptorTable& table = *process.descriptors;
+  for (int fd = process.descriptors.use_count() == 1 ? table.end() : 0; fd-- > 0 && !thread.is_held_by_disk();) {
+    if (is_deleted_and_at_disk(table.find(fd))) {
+      exit_other_threads(thread);
+      thread.end_call();
+      process.kernel().files().release_process(process);
+      for (int above = table.end(); above-- > fd;) {
+        std::ignore = table.close(process, above);
+      }
+    }
+  }
 }
 
 SyscallResult sys_exit(Thread& thread, int /*code*/) { return thread.divert(Step::kExit); }
@@ -145,6 +178,56 @@ SyscallResult sys_exit_group(Thread& thread, int code) {
 }
 
 }  // namespace
+
+void drop_ring_work(Process& process, int execing_tid) {
+  if (process.ring_work) {
+    const auto hold = std::make_shared<HoldOnProcess>();
+    process.ring_hold = hold;
+    process.ring_work->hold_process_by(hold, execing_tid);
+    process.ring_work.reset();
+  }
+}
+
+bool waits_for_async_io(Thread& thread) {
+  const Process& process = thread.process();
+  if (const std::shared_ptr<HoldOnProcess> hold = process.ring_hold.lock()) {
+    thread.wait_on(hold->release);
+    return true;
+  }
+  AsyncIoContext* const context = process.async_io ? process.async_io->one_at_disk() : nullptr;
+  if (context != nullptr) {
+    thread.wait_on(context->waiters);
+  }
+  return context != nullptr;
+}
+
+bool is_kept_from_exit(Thread& thread, int status) {
+  Process& process = thread.process();
+  if (!std::exchange(process.has_begun_to_exit, true)) {
+    // The core file is to show every thread.
+    thread.kernel().files().core_dumps().note_death(process, process.exit_status.value_or(status));
+    drop_ring_work(process);
+  }
+  thread.drop_waits();
+  const auto has_call_to_end = [](const Thread* each) { return each->step != Step::kExit; };
+  if (std::ranges::none_of(process.threads(), has_call_to_end) && !waits_for_async_io(thread)) {
+    close_files_that_wait(thread);
+    if (!thread.is_held_by_disk()) {
+      return false;
+    }
+    doom(process, status);
+    return thread.sleep_while_held();
+  }
+  doom(process, status);
+  if (process.threads().size() > 1) {
+    exit_thread(thread, status);
+    return true;
+  }
+  thread.end_call();
+  waits_for_async_io(thread);
+  thread.sleep();
+  return true;
+}
 
 void exit_thread(Thread& thread, int status) {
   Process& process = thread.process();
@@ -159,7 +242,6 @@ void exit_thread(Thread& thread, int status) {
 }
 
 void exit_process(Process& process, int status) {
-  process.kernel().files().core_dumps().note_death(process, status);
   while (!process.zombie()) {
     remove_thread(*process.threads().front());
   }
@@ -168,7 +250,9 @@ void exit_process(Process& process, int status) {
 
 void exit_other_threads(Thread& survivor) {
   for (Thread* thread : std::list(survivor.process().threads())) {
-    if (thread != &survivor) {
+    if (thread != &survivor && thread->is_held_by_disk()) {
+      thread->doom();
+    } else if (thread != &survivor) {
       leave_children_to(survivor, *thread);
       remove_thread(*thread);
     }
@@ -193,6 +277,7 @@ void destroy_all_processes(Kernel& kernel) {
     }
     processes.remove(*process);
   }
+  processes.start_pids_again();
 }
 
 void add_exit_syscalls(SyscallTable& table) {

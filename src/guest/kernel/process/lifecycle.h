@@ -27,16 +27,24 @@ struct ExecRequest {
 Result<int> spawn_process(Kernel& kernel, ExecRequest request, const scenario::User& user,
                           const scenario::Bounds& bounds);
 
-// On success the old program is gone, and the thread's next step is Step::kLoad.
-Status begin_exec(Thread& thread, ExecRequest request);
-// That step.
+// Step::kLoad.
 void finish_exec(Thread& thread);
 
+// For a thread in Step::kExit whose process is to end, by default with that status. While the disk holds another of its
+// threads or has its asynchronous work, the process stays, with all its descriptors. If so, this thread has been
+// destroyed or put to sleep.
+bool is_kept_from_exit(Thread& thread, int status);
 // Both need the turn of the thread's address space, and destroy the thread. Statuses are as wait gives them.
 void exit_thread(Thread& thread, int status);
 void exit_process(Process& process, int status);
-// Ends every thread of the process but this one.
+// Ends every thread of the process but this one, and dooms those that the disk holds.
 void exit_other_threads(Thread& survivor);
+
+// As a process leaves its program, its rings' requests are dropped. Linux waits for those that the disk has if it runs
+// them in threads of its own, and an exec also waits for those that its own thread has submitted.
+void drop_ring_work(Process& process, int execing_tid = 0);
+// For those, and for all that io_submit has started. If so, the thread has its reason to wake.
+bool waits_for_async_io(Thread& thread);
 
 // Lets a parent that waits in vfork go on.
 void release_parent(Process& process);

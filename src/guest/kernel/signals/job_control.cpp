@@ -73,7 +73,7 @@ void stop_process(Process& process, int signal) {
     // Each thread leaves the core when it next gets it.
     process.stopped = true;
     for (Thread* thread : process.threads()) {
-      if (!thread->call.holds_a_turn()) {
+      if (!thread->defers_stop()) {
         leave_waits(*thread);
         stop_call(*thread);
       }
@@ -84,8 +84,7 @@ void stop_process(Process& process, int signal) {
 }
 
 void report_stop_if_whole(Process& process) {
-  if (process.stopping_by != 0 &&
-      std::ranges::none_of(process.threads(), [](const Thread* thread) { return thread->call.holds_a_turn(); })) {
+  if (process.stopping_by != 0 && std::ranges::none_of(process.threads(), &Thread::defers_stop)) {
     report_change(process, W_STOPCODE(std::exchange(process.stopping_by, 0)));
   }
 }

@@ -2,6 +2,8 @@
 
 #include <sys/epoll.h>
 
+#include <algorithm>
+
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/time/process_timers.h"
 
@@ -111,11 +113,8 @@ void doom(Process& process, int status) {
   if (!process.exit_status) {
     process.exit_status = status;
     process.stopped = false;
-    // The first of them to get the core ends them all.
-    for (Thread* thread : process.threads()) {
-      thread->step = Step::kExit;
-      thread->wake();
-    }
+    // The first of them to get the core ends them all, unless the disk holds one.
+    std::ranges::for_each(process.threads(), &Thread::doom);
   }
 }
 

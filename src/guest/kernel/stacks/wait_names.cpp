@@ -27,7 +27,7 @@ std::string kind_of_file(Thread& thread) {
 }  // namespace
 
 std::string cause_of_wait(Thread& thread) {
-  if (thread.process().stopped) {
+  if (thread.state_letter() == 'T') {
     return "stopped";
   }
   if (thread.state_letter() == 'D') {

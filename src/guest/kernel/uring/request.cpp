@@ -76,7 +76,7 @@ bool RingRequest::outlives_process() {
   if (!call_.disk_wait || call_.stage != kStored) {
     return false;
   }
-  work = nullptr;
+  hold_ = std::exchange(work, nullptr)->hold_for(would_take_worker(), submitter_tid_);
   waits_.clear();
   set(std::max(call_.deadline, kernel_.now()));
   return true;

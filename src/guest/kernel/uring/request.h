@@ -79,6 +79,7 @@ class RingRequest final : private Timer, private WaitTaker {
   int submitter_tid_;
   bool is_ready_ = false;
   bool is_uninterruptible_ = false;
+  std::shared_ptr<HoldOnProcess> hold_;
   Bytes kept_;
   CallState call_;
   std::forward_list<Wait> waits_;  // They go before the files do.

@@ -30,15 +30,21 @@ void FaultProbes::add(std::span<const Range> runs) {
   }
   const uint64_t stretch = std::max((pages + allowed - 1) / allowed, std::min(pages, kShortestStretch));
   // Pages are numbered through all the runs. A fixed place in each stretch could fall in step with a program's data.
-  const auto choose_after = [&](uint64_t first) { return first + mix64(++draws_) % stretch; };
-  uint64_t chosen = choose_after(0);
-  uint64_t passed = 0;
-  for (const Range run : runs) {
-    const uint64_t end = passed + run.size() / kPageSize;
-    for (; chosen < end; chosen = choose_after((chosen / stretch + 1) * stretch)) {
-      pages_[run.start + (chosen - passed) * kPageSize] = stretch;
+  // They are asked for in order.
+  auto address_of = [run = runs.begin(), passed = uint64_t{0}](uint64_t page) mutable {
+    for (; page >= passed + run->size() / kPageSize; ++run) {
+      passed += run->size() / kPageSize;
     }
-    passed = end;
+    return run->start + (page - passed) * kPageSize;
+  };
+  for (uint64_t first = 0;; first += stretch) {
+    const uint64_t chosen = first + mix64(++draws_) % stretch;
+    if (chosen >= pages) {
+      return;
+    }
+    const uint64_t start = address_of(first);
+    const uint64_t probe = address_of(chosen);
+    pages_[probe] = {stretch, {start, address_of(std::min(first + stretch, pages) - 1) + kPageSize}};
   }
 }
 
@@ -48,15 +54,16 @@ void FaultProbes::guard(const Region& region, Range part) const {
   }
 }
 
-bool FaultProbes::on_store(const Region& region, uint64_t address) {
+std::optional<Range> FaultProbes::on_store(const Region& region, uint64_t address) {
   const auto probe = pages_.find(page_floor(address));
   if (probe == pages_.end()) {
-    return false;
+    return std::nullopt;
   }
-  faults += std::min(probe->second, most_for_a_store_);
-  most_for_a_store_ *= probe->second > most_for_a_store_ ? 2 : 1;
+  const Stretch stretch = probe->second;
+  faults += std::min(stretch.pages, most_for_a_store_);
+  most_for_a_store_ *= stretch.pages > most_for_a_store_ ? 2 : 1;
   remove(region, {probe->first, probe->first + kPageSize});
-  return true;
+  return stretch.extent;
 }
 
 void FaultProbes::remove(const Region& region, Range part) {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 
 #include "guest/machine/memory/store_watch.h"
@@ -23,8 +24,9 @@ class FaultProbes {
   void add(std::span<const Range> runs);
   // Has the host withhold stores from the probes in this part of the region.
   void guard(const Region& region, Range part) const;
-  // For a store that faulted. Takes away the probe there, and returns whether there was one.
-  bool on_store(const Region& region, uint64_t address);
+  // For a store that faulted. Takes away the probe there, and gives its stretch: from the first of its pages to the
+  // last, with any gaps between runs. Nothing if there was none.
+  std::optional<Range> on_store(const Region& region, uint64_t address);
   // Takes them away with no fault counted.
   void remove(const Region& region, Range part);
 
@@ -35,8 +37,13 @@ class FaultProbes {
   uint64_t faults = 0;
 
  private:
+  struct Stretch {
+    uint64_t pages = 0;
+    Range extent;
+  };
+
   const StoreWatch& watch_;
-  std::map<uint64_t, uint64_t> pages_;  // With how many each stands for.
+  std::map<uint64_t, Stretch> pages_;
   uint64_t draws_ = 0;
   // One store to a vast, sparse mapping must not look like a stall. But each that this holds back makes it likelier
   // that whole stretches are being written, so it doubles.

@@ -1,15 +1,19 @@
 #include "guest/machine/memory/touched_pages.h"
 
 #include <algorithm>
+#include <boost/icl/interval_map.hpp>
 #include <boost/icl/interval_set.hpp>
 #include <boost/icl/right_open_interval.hpp>
 #include <boost/range/iterator_range.hpp>
+#include <map>
 
 namespace simclock::machine {
 namespace {
 
 using Interval = boost::icl::right_open_interval<uint64_t>;
 using AddressSet = boost::icl::interval_set<uint64_t, std::less, Interval>;
+using ForkMap = boost::icl::interval_map<uint64_t, uint64_t, boost::icl::partial_enricher, std::less,
+                                         boost::icl::inplace_identity, boost::icl::inter_section, Interval>;
 
 constexpr uint64_t kShortestRunWorthSkipping = 128 * kKiB;
 
@@ -22,7 +26,7 @@ auto overlapping(const AddressSet& set, Range range) {
 
 struct TouchedPages::Runs {
   AddressSet all;
-  AddressSet shared;  // Those that it had at its last fork.
+  ForkMap shared;  // With the fork that first shared each. Two spaces have the same page only if that is the same.
 };
 
 TouchedPages::TouchedPages(uint64_t* total) : runs_(std::make_unique<Runs>()), total_(total) {}
@@ -47,7 +51,7 @@ void TouchedPages::add(Range pages) {
 void TouchedPages::remove(Range range) {
   if (const uint64_t fewer = bytes_in(range); fewer > 0) {
     runs_->all.subtract({range.start, range.end});
-    runs_->shared.subtract({range.start, range.end});
+    unshare(range);
     set_bytes(bytes_ - fewer);
     pages_removed += fewer / kPageSize;
   }
@@ -55,17 +59,26 @@ void TouchedPages::remove(Range range) {
 
 void TouchedPages::move(Range from, uint64_t to) {
   const Interval source{from.start, from.end};
-  for (AddressSet* set : {&runs_->all, &runs_->shared}) {
-    const AddressSet moved = *set & source;
-    set->subtract(source);
-    for (const Interval& run : moved) {
-      set->add({run.lower() - from.start + to, run.upper() - from.start + to});
-    }
+  const auto moved = [&](const Interval& run) {
+    return Interval{run.lower() - from.start + to, run.upper() - from.start + to};
+  };
+  const Runs within{runs_->all & source, runs_->shared & source};
+  runs_->all.subtract(source);
+  unshare(from);
+  for (const Interval& run : within.all) {
+    runs_->all.add(moved(run));
+  }
+  for (const auto& [run, fork] : within.shared) {
+    runs_->shared.insert({moved(run), fork});
   }
 }
 
-void TouchedPages::share_with(TouchedPages& child) {
-  runs_->shared = runs_->all;
+void TouchedPages::unshare(Range range) { runs_->shared.erase(Interval{range.start, range.end}); }
+
+void TouchedPages::share_with(TouchedPages& child, uint64_t fork) {
+  for (const Interval& run : runs_->all) {
+    runs_->shared.insert({run, fork});
+  }
   *child.runs_ = *runs_;
   child.set_bytes(bytes_);
 }
@@ -90,6 +103,12 @@ void TouchedPages::append_runs_in(Range range, std::vector<Range>& runs) const {
   }
 }
 
+void TouchedPages::append_shared_runs_in(Range range, std::vector<Range>& runs) const {
+  for (const auto& [run, fork] : runs_->shared& Interval{range.start, range.end}) {
+    runs.push_back({run.lower(), run.upper()});
+  }
+}
+
 Range TouchedPages::first_open_part(Range range) const {
   for (const Interval& run : overlapping(runs_->all, range)) {
     if (run.lower() <= range.start) {
@@ -105,13 +124,18 @@ uint64_t TouchedPages::bytes_together(std::span<const TouchedPages* const> famil
   if (family.size() == 1) {
     return family[0]->bytes_;
   }
-  AddressSet shared;
-  uint64_t unshared = 0;
+  std::map<uint64_t, AddressSet> shared_by_fork;
+  uint64_t bytes = 0;
   for (const TouchedPages* member : family) {
-    shared += member->runs_->shared;
-    unshared += member->bytes_ - member->shared_bytes();
+    for (const auto& [run, fork] : member->runs_->shared) {
+      shared_by_fork[fork] += run;
+    }
+    bytes += member->bytes_ - member->shared_bytes();
   }
-  return unshared + boost::icl::length(shared);
+  for (const auto& [fork, shared] : shared_by_fork) {
+    bytes += boost::icl::length(shared);
+  }
+  return bytes;
 }
 
 }  // namespace simclock::machine

@@ -22,8 +22,11 @@ class TouchedPages {
   void remove(Range range);
   // `to` must hold none.
   void move(Range from, uint64_t to);
-  // For a fork: `child` gets them all, and from now on the two share them.
-  void share_with(TouchedPages& child);
+  // For a fork: `child` gets them all, and from now on the two share them. Pages that are first shared under
+  // different numbers never count as one.
+  void share_with(TouchedPages& child, uint64_t fork = 0);
+  // It has copies of its own there.
+  void unshare(Range range);
 
   [[nodiscard]] bool contains(uint64_t page) const;
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
@@ -32,6 +35,7 @@ class TouchedPages {
   [[nodiscard]] uint64_t peak_bytes() const { return peak_bytes_; }
   [[nodiscard]] size_t run_count() const;
   void append_runs_in(Range range, std::vector<Range>& runs) const;
+  void append_shared_runs_in(Range range, std::vector<Range>& runs) const;
   // The first part of the range in which new pages could turn up. Short runs of known ones do not end it, since it is
   // quicker to look through those than to ask the host again.
   [[nodiscard]] Range first_open_part(Range range) const;

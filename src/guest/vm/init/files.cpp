@@ -136,6 +136,8 @@ void mount_kernel_folders() {
 
 // The overlay has it already. It is mounted again so that it shows through whatever init has put on top, can be
 // read-only, and cannot be removed.
+unsigned long flags_of(const scenario::GuestMount& which) { return which.forbids_code ? MS_NOEXEC : 0; }
+
 void mount_one_of_scenario(const scenario::GuestMount& which, const scenario::Guest& guest) {
   const scenario::User& user = guest.user;
   const fs::path source = staged_path_of(guest, which.path);
@@ -143,7 +145,8 @@ void mount_one_of_scenario(const scenario::GuestMount& which, const scenario::Gu
   if (which.in_memory()) {
     mount_on(target, "tmpfs", "tmpfs",
              fmt::format("mode={:o},uid={},gid={}{}", which.permissions, user.uid, user.gid,
-                         which.size > 0 ? fmt::format(",size={}", which.size) : ""));
+                         which.size > 0 ? fmt::format(",size={}", which.size) : ""),
+             flags_of(which));
   } else if (which.path != "/") {
     // The guest may have renamed a folder above it before this boot.
     const bool is_file = fs::is_regular_file(source);
@@ -161,7 +164,7 @@ void mount_one_of_scenario(const scenario::GuestMount& which, const scenario::Gu
 
 void protect_if_read_only(const scenario::GuestMount& which) {
   if (which.read_only) {
-    check_call(mount(nullptr, which.path.c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY, nullptr),
+    check_call(mount(nullptr, which.path.c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY | flags_of(which), nullptr),
                "protect " + which.path);
   }
 }

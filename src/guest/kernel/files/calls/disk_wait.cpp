@@ -35,6 +35,13 @@ std::vector<Pages> mapped_pages_of(Thread& thread, const std::vector<machine::Ra
   return runs;
 }
 
+// On Linux a fatal signal ends only a wait for pages to be read into the cache, or for dirty pages to become fewer. A
+// write that must first read a page waits for that to the end.
+bool is_killable(const DiskWork& work, DiskStage stage, Instant now) {
+  const bool is_only_held_back = work.backlog_pages > 0 && !work.flush && work.answered <= now;
+  return work.direct_bytes == 0 && (stage != kStored || is_only_held_back);
+}
+
 }  // namespace
 
 GuestDiskWait GuestDiskWait::for_sync(Node& node, File* through, Synced what, uint64_t offset, uint64_t length) {
@@ -93,6 +100,7 @@ Instant GuestDiskWait::advance(Kernel& kernel) {
 }
 
 bool waits_for_disk(Thread& thread, GuestDiskWait wait, DiskStage stage) {
+  wait.is_killable = is_killable(wait.work, stage, thread.kernel().now());
   const Instant next = wait.advance(thread.kernel());
   if (next <= thread.kernel().now() && !wait.work.failed) {
     return false;
@@ -124,7 +132,7 @@ bool go_on_at_disk(Thread& thread) {
 SyscallResult block_or_fail(Thread& thread) {
   const CallState& call = thread.call;
   if (!thread.deadline_passed()) {
-    return thread.block(OnSignal::kIgnore);
+    return call.disk_wait && !call.disk_wait->is_killable ? thread.block_unkillably() : thread.block(OnSignal::kIgnore);
   }
   const bool is_of_writes = call.disk_wait && call.disk_wait->on_failure;
   if (is_of_writes) {

@@ -21,6 +21,7 @@ struct GuestDiskWait {
   std::function<void(CallState&)> on_failure;
   bool may_end_short = false;  // It reads through the cache, so after a failure its call takes what is there.
   bool goes_on_to_next_disk = false;
+  bool is_killable = false;
 
   // The work of fsync or fdatasync, or of a sync of some whole pages. `through` is the open file that asks, if any.
   enum class Synced : uint8_t { kAll, kData };

@@ -142,7 +142,8 @@ struct statfs describe_mount(const Node& node) {
   status.f_ffree = status.f_bfree / 4;
   status.f_fsid = {{static_cast<int>(facts.major), static_cast<int>(facts.minor)}};
   status.f_namelen = NAME_MAX;
-  status.f_flags = kFlagsAreValid | ST_NOATIME | (node.check_mount_is_writable() ? 0 : ST_RDONLY);
+  status.f_flags = kFlagsAreValid | ST_NOATIME | (node.check_mount_is_writable() ? 0 : ST_RDONLY) |
+                   (node.is_forbidden_as_code() ? ST_NOEXEC : 0);
   return status;
 }
 

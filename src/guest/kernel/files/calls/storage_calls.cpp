@@ -85,7 +85,11 @@ Status allocate(Thread& thread, RegularFile& file, int mode, int64_t offset, int
       return Errno{EPERM};
     }
   }
-  if (reserves && file.room_for(offset, length) < static_cast<uint64_t>(length)) {
+  if (const auto room = static_cast<int64_t>(reserves ? file.room_for(offset, length) : length); room < length) {
+    // ext4 keeps what it could get, and the size that goes with that. A tmpfs gives it all back.
+    if (!is_in_memory && room > 0) {
+      TRY(allocate(thread, file, mode & FALLOC_FL_KEEP_SIZE, offset, room));
+    }
     return Errno{ENOSPC};
   }
   if (!reserves && !is_in_memory && std::cmp_greater_equal(offset, file.size())) {
@@ -102,6 +106,9 @@ Status allocate(Thread& thread, RegularFile& file, int mode, int64_t offset, int
   }
   if (reserves) {
     file.reserve(offset, length);
+  }
+  if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
+    file.journal_size_up_to(end);
   }
   file.drop_set_id_bits(thread.process().credentials);
   return {};

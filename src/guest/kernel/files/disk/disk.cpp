@@ -363,6 +363,26 @@ DiskWork Disk::started_writes(Pages pages) const {
   return work;
 }
 
+void Disk::hold_caller(Instant until) const {
+  if (until <= kernel_.now() || kernel_.scheduler().idle()) {
+    return;
+  }
+  if (Thread& caller = kernel_.scheduler().current(); caller.step == Step::kCall || caller.step == Step::kExit) {
+    caller.call.held_until = std::max(caller.call.held_until, hold_current_thread(until));
+  }
+}
+
+bool Disk::is_moving(Pages pages) const {
+  return std::max(writes_.last_answer_for(pages), reads_.last_answer_for(pages)) > kernel_.now() ||
+         !started_.first_in(pages).empty();
+}
+
+void Disk::hold_caller_for(Pages pages) {
+  DiskWork work{.answered = std::max(writes_.last_answer_for(pages), reads_.last_answer_for(pages)), .disk = number_};
+  take_runs_to_write(work, started_, pages);
+  hold_caller(submit_now(std::move(work)));
+}
+
 DiskWork Disk::sync_of_all() const {
   return {.to_write = Pages::of_disk(number_), .flush = true, .commits = true, .disk = number_};
 }

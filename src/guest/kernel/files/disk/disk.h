@@ -58,6 +58,11 @@ class Disk final : private Timer {
   // The work of waiting for those of the pages that are on their way to the disk.
   // It tries those again that have failed and stayed dirty, so whoever waits for it learns the truth.
   [[nodiscard]] DiskWork started_writes(Pages pages) const;
+  // For a call that has had its effect. It returns no sooner than that instant of this disk's, and no signal ends it.
+  void hold_caller(Instant until) const;
+  // Pages that are on their way to or from the disk cannot leave the cache, so the call that takes them out waits.
+  void hold_caller_for(Pages pages);
+  [[nodiscard]] bool is_moving(Pages pages) const;
 
   // Gives how many dirty pages the writer must now see written, so that it cannot outrun the disk.
   uint64_t add_dirty(Pages pages);
@@ -68,7 +73,7 @@ class Disk final : private Timer {
 
   [[nodiscard]] uint64_t size_in_pages() const { return queue_.settings().size / Pages::kBytesEach; }
   [[nodiscard]] uint64_t free_pages() const {
-    return size_in_pages() - std::min(size_in_pages(), allocated.count() - released_pages);
+    return size_in_pages() - std::min(size_in_pages(), allocated.count() - released_pages + pages_of_names);
   }
   // A write has found too little room, or a program has asked how much there is.
   void note_want_of_room() const { faults_.meet(number_, devices::DiskFaultWatch::kRoom); }
@@ -94,6 +99,7 @@ class Disk final : private Timer {
   WriteFailures failures_to_tell;
   std::function<void(Pages)> on_loss_of_failed;  // Some of them may have left the cache. It may not change that.
   PageSet open_to_stores;  // Dirty pages that have had a store since a sync of them last began. Stores reach no others.
+  uint64_t pages_of_names = 0;  // Those of folders and of long symbolic links.
   uint64_t released_pages = 0;  // Allocated to deleted files, which a power loss may yet bring back.
 
  private:

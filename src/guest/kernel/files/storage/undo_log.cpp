@@ -107,6 +107,8 @@ void UndoLog::finish_part(Mark mark, FileRange part, const FileRanges& failed, b
   if (step.kind == Kind::kResize) {
     synced_size_ = size;
     last_finished_resize_ = mark;
+  } else if (step.kind == Kind::kExtension) {
+    synced_size_ = std::max(synced_size_, whole.end);
   } else if (step.kind == Kind::kSync && saves_size && mark > last_finished_resize_ && step.start < size) {
     synced_size_ = std::max(synced_size_, std::min(size, step.end));
   }

@@ -22,7 +22,8 @@ using RoomVisitor = std::function<void(uint64_t start, uint64_t end, uint8_t roo
 class UndoLog {
  public:
   // Unlike a hole, a wipe leaves the bytes their places on the disk.
-  enum class Kind : uint8_t { kSync, kResize, kHole, kWipe, kReservation };
+  // An extension makes the file at least as long as its end, though the bytes up to there have yet to be synced.
+  enum class Kind : uint8_t { kSync, kResize, kHole, kWipe, kReservation, kExtension };
   // All but syncs begin just after their change, and finish before any step that began later.
   struct Step {
     Kind kind = Kind::kSync;

@@ -10,7 +10,7 @@ namespace {
 struct Line {
   MountFacts facts = facts_of(Mount::kDisk);
   std::string path;
-  const char* access = "rw";
+  std::string access = "rw";
   std::string source = facts.source;
 };
 
@@ -35,6 +35,7 @@ std::vector<Line> lines_for(const scenario::Guest& guest) {
     const scenario::GuestMount& mount = guest.mounts[index];
     Line line{facts_of(mount.in_memory() ? mount_of_scenario(index) : mount_of_disk(mount.disk)), escaped(mount.path),
               mount.read_only ? "ro" : "rw"};
+    line.access += mount.forbids_code ? ",noexec" : "";
     if (mount.disk > 0) {
       line.source = "/dev/" + guest.disks[mount.disk - 1].device;
     }

@@ -38,8 +38,8 @@ class TaskDirectory final : public TableDirectory {
 
   Result<std::vector<DirectoryEntry>> list(const Process& asker) override {
     std::vector<DirectoryEntry> listing;
-    for (const Thread* thread : TRY(subject(asker)).process.threads()) {
-      listing.push_back(numbered_entry(*this, thread->tid(), S_IFDIR));
+    for (const int tid : TRY(subject(asker)).process.tids_in_proc()) {
+      listing.push_back(numbered_entry(*this, tid, S_IFDIR));
     }
     return listing;
   }
@@ -48,7 +48,7 @@ class TaskDirectory final : public TableDirectory {
   void describe(struct stat& status) const override {
     TableDirectory::describe(status);
     const Process* process = volume().kernel().processes().find(subject_id().pid);
-    status.st_nlink = 2 + (process != nullptr ? process->threads().size() : 0);
+    status.st_nlink = 2 + (process != nullptr ? process->tids_in_proc().size() : 0);
   }
 };
 
@@ -81,11 +81,12 @@ class ProcessDirectory final : public TableDirectory {
 };
 
 Result<std::shared_ptr<Node>> TaskDirectory::find(const Process& /*asker*/, std::string_view name) {
-  Thread* thread = volume().kernel().processes().find_thread(number_in(name));
-  if (thread == nullptr || thread->process().pid != subject_id().pid) {
+  const int tid = number_in(name);
+  const Process* process = volume().kernel().processes().find_by_any_id(tid);
+  if (process == nullptr || process->pid != subject_id().pid) {
     return Errno{ENOENT};
   }
-  return make_child<ProcessDirectory>(name, kFolderMode, SubjectId{subject_id().pid, thread->tid()});
+  return make_child<ProcessDirectory>(name, kFolderMode, SubjectId{subject_id().pid, tid});
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ using Kind = TableEntry::Kind;
 Result<Subject> find_subject(Kernel& kernel, SubjectId id, const Process& asker) {
   Process* process = kernel.processes().find_by_any_id(id.pid != 0 ? id.pid : asker.pid);
   Thread* thread = id.tid != 0 ? kernel.processes().find_thread(id.tid) : nullptr;
-  if (process == nullptr || (id.tid != 0 && thread == nullptr)) {
+  if (process == nullptr || (id.tid != 0 && id.tid != process->pid && thread == nullptr)) {
     return Errno{ESRCH};
   }
   return Subject{kernel, *process, thread, id.core, id.disk};

@@ -60,9 +60,8 @@ void Drive::note_change(Node& node, Node::Change change) {
   const Instant written = disk_.journal_writes().written_at(now, node.changed_at);
   if (written <= now) {
     node.changed_at = now;
-  } else if (!kernel_.scheduler().idle() && kernel_.scheduler().current().step == Step::kCall) {
-    Instant& held_until = kernel_.scheduler().current().call.held_until;
-    held_until = std::max(held_until, disk_.hold_current_thread(written));
+  } else {
+    disk_.hold_caller(written);
   }
 }
 

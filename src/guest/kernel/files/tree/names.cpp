@@ -5,6 +5,7 @@
 #include <cstdio>
 
 #include "guest/kernel/core/process.h"
+#include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/tree/volume.h"
 
 namespace simclock::kernel {
@@ -50,6 +51,31 @@ bool lies_within(const Node& node, const Node& folder) {
     above = above->parent().get();
   }
   return above != nullptr;
+}
+
+// ext4 keeps a short link's text in its inode.
+uint32_t pages_for_new(const Node& node) {
+  constexpr off_t kLongestInlineLink = 59;
+  struct stat status {};
+  node.describe(status);
+  return node.is_folder() || (node.type() == S_IFLNK && status.st_size > kLongestInlineLink) ? 1 : 0;
+}
+
+// For a name that its folder lacks, and for the node if that is new.
+Status take_room(const Place& place, Node& node) {
+  if (!place.folder->is_on_disk()) {
+    return {};
+  }
+  auto& folder = static_cast<StoredDirectory&>(*place.folder);
+  const uint32_t growth = folder.growth_for(place.name);
+  const uint32_t own = node.deleted() ? pages_for_new(node) : 0;
+  if (growth + own > folder.drive().disk().free_pages()) {
+    folder.drive().disk().note_want_of_room();
+    return Errno{ENOSPC};
+  }
+  folder.grow(growth);
+  node.add_own_pages(own);
+  return {};
 }
 
 void set_name(const Place& place, const std::shared_ptr<Node>& node) {
@@ -150,6 +176,7 @@ Status add_name(const Process& process, const Place& place, const std::shared_pt
     return Errno{EXDEV};
   }
   TRY(check_can_change(process, place));
+  TRY(take_room(place, *node));
   set_name(place, node);
   node->tell_watchers(IN_ATTRIB);
   tell_folder(place, *node, IN_CREATE);
@@ -203,6 +230,9 @@ Status move_name(const Process& process, const Place& from, const Place& to, uin
   }
   if (to.node && !exchange) {
     TRY(check_can_replace(process, *to.node, *from.node));
+  }
+  if (!to.node) {
+    TRY(take_room(to, *from.node));
   }
   if (const auto* file = dynamic_cast<RegularFile*>(from.node.get());
       file != nullptr && file->ordered_data() != nullptr && to.node && !exchange) {

@@ -8,6 +8,7 @@
 
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/process.h"
+#include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/tree/directory.h"
 #include "guest/kernel/files/tree/node_extras.h"
 #include "guest/kernel/files/tree/volume.h"
@@ -107,6 +108,9 @@ Status Node::check_access(const Credentials& who, int wanted) const {
   if ((wanted & W_OK) != 0 && (is_folder() || type() == S_IFREG)) {
     TRY(check_mount_is_writable());
   }
+  if ((wanted & X_OK) != 0 && type() == S_IFREG && is_forbidden_as_code()) {
+    return Errno{EACCES};
+  }
   uint32_t granted = attributes_.mode;
   if (who.has(CAP_DAC_OVERRIDE) || open_to_all_) {
     granted = R_OK | W_OK | (is_folder() || (attributes_.mode & 0111) != 0 ? X_OK : 0);
@@ -150,6 +154,11 @@ const Node* Node::mount_point() const {
 Status Node::check_mount_is_writable() const {
   const Node* top = volume_.has_read_only_mount ? mount_point() : nullptr;
   return top != nullptr && top->is_read_only_mount_ ? Errno{EROFS} : Status{};
+}
+
+bool Node::is_forbidden_as_code() const {
+  return mount_ >= Mount::kFirstOfScenario && !is_on_disk() &&
+         volume_.kernel().spec().mounts[index_in_scenario(mount_)].forbids_code;
 }
 
 void Node::set_attributes(const Attributes& attributes, uint32_t event) {
@@ -199,6 +208,20 @@ void Node::tell_watchers(uint32_t event, std::string_view name, uint32_t cookie)
       (next++)->on_event(event, name, cookie);
     }
   }
+}
+
+void Node::count_link(int change) {
+  const bool had_name = !deleted();
+  links_ += change;
+  if (own_pages_ > 0 && had_name == deleted()) {
+    uint64_t& taken = drive().disk().pages_of_names;
+    taken = had_name ? taken - own_pages_ : taken + own_pages_;
+  }
+}
+
+void Node::add_own_pages(uint32_t more) {
+  own_pages_ += more;
+  drive().disk().pages_of_names += deleted() ? 0 : more;
 }
 
 void Node::count_open_file(int change) {

@@ -89,7 +89,9 @@ class Node : public std::enable_shared_from_this<Node> {
   // Sets it to where the node was last seen.
   void add_open_name(OpenName& name);
   void change_open_names(const NodeName& from, const NodeName& to);
-  void count_link(int change) { links_ += change; }
+  void count_link(int change);
+  // A folder or a symbolic link takes these of its disk for as long as it has a name.
+  void add_own_pages(uint32_t more);
   void count_open_file(int change);
 
   // `status` comes zeroed.
@@ -112,6 +114,8 @@ class Node : public std::enable_shared_from_this<Node> {
   [[nodiscard]] const Node* mount_point() const;
   // EROFS if it lies in a mount that is read-only.
   [[nodiscard]] Status check_mount_is_writable() const;
+  // Whether it lies in a mount with `exec: false`.
+  [[nodiscard]] bool is_forbidden_as_code() const;
 
   // A power loss undoes this unless something is synced first.
   // inotify's watchers are told of `event`, unless it is 0.
@@ -165,6 +169,7 @@ class Node : public std::enable_shared_from_this<Node> {
   std::unique_ptr<NodeExtras> extras_;
   uint32_t links_ = 0;
   uint32_t open_files_ = 0;
+  uint32_t own_pages_ = 0;
   Mount mount_;
   bool open_to_all_;
   bool pristine_ = false;

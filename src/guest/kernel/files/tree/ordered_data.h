@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
 #include <map>
@@ -44,6 +45,8 @@ class OrderedData
   void note_zeroing_at(uint64_t offset);
   // After a truncation, even to the same size.
   void note_size();
+  // The journal is to have at least that size.
+  void note_extension(uint64_t size) { size_in_journal_ = std::max(size_in_journal_, size); }
   void note_sync(ChangeAges::Mark mark, uint64_t offset, uint64_t length);
   void note_saved(ChangeAges::Mark mark, FileRange bytes);
   [[nodiscard]] Transaction layout_changed_in() const { return layout_changed_in_; }

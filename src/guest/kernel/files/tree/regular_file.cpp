@@ -374,6 +374,9 @@ Status RegularFile::fill_with_zeros(uint64_t offset, uint64_t length, UndoLog::K
   }
   contents_.fill_with_zeros(start, end - start);
   note_step({how, offset, offset + length});
+  if (offset <= size()) {
+    journal_size_up_to(end);
+  }
   note_zeroing_at(offset);
   note_zeroing_at(offset + length);
   after_change();
@@ -437,6 +440,13 @@ void RegularFile::reserve(uint64_t offset, uint64_t length) {
     mark_modified();
   } else if (!takes_room) {
     filled_.add(Pages::touched_by(offset, length));
+  }
+}
+
+void RegularFile::journal_size_up_to(uint64_t end) {
+  if (ordered_data_) {
+    ordered_data_->note_extension(end);
+    note_step({UndoLog::Kind::kExtension, end, end});
   }
 }
 
@@ -616,6 +626,7 @@ void RegularFile::discard(uint64_t offset, uint64_t length) {
   if (MemoryPages* held = memory_pages()) {
     held->discard(offset, length);
   } else if (FilePages* own = pages()) {
+    own->disk().hold_caller_for(own->touched_by(offset, length));
     preserve_room(offset, length);
     losses_.settle(*own, own->covered_by(offset, length));
     free_pages(*this, [&] { own->discard(own->covered_by(offset, length)); });
@@ -653,6 +664,7 @@ void RegularFile::watch_stores_again() {
 void RegularFile::on_gone() {
   charge_for_freeing(volume(), pages_to_free());
   if (pages_) {
+    pages_->disk().hold_caller_for(pages_->all());
     free_pages(*this, [&] { pages_->release(); });
     note_unsynced();  // So that it hears of a power loss that brings it back.
     ordered_data_->note_gone();

@@ -62,6 +62,8 @@ class RegularFile
   // How many of these bytes its mount has room for.
   uint64_t room_for(uint64_t offset, uint64_t length);
   void reserve(uint64_t offset, uint64_t length);
+  // For an fallocate up to there, within the file: ext4 journals a size that covers it, which unsynced appends do not.
+  void journal_size_up_to(uint64_t end);
   // From the cache. The file must have pages on the disk.
   void drop_clean_pages(uint64_t offset, uint64_t length);
 

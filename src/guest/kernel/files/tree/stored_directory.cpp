@@ -16,6 +16,15 @@ StoredDirectory* as_stored_folder(const std::shared_ptr<Node>& node) {
   return node && node->is_folder() ? dynamic_cast<StoredDirectory*>(node.get()) : nullptr;
 }
 
+// As ext4 stores it.
+int64_t bytes_of_entry(std::string_view name) { return 8 + (std::ssize(name) + 3) / 4 * 4; }
+
+// Past its first page a folder is a tree with a page for its index, whose leaves are split in halves as they fill.
+uint32_t pages_for(int64_t bytes_of_names) {
+  constexpr int64_t kFirstPageHolds = 4060, kUsualLeafHolds = 3000;
+  return bytes_of_names <= kFirstPageHolds ? 1 : 1 + (bytes_of_names + kUsualLeafHolds - 1) / kUsualLeafHolds;
+}
+
 Result<std::shared_ptr<Node>> make_node(const NodeInfo& info, HostPath path, uint64_t size) {
   switch (info.attributes.mode & S_IFMT) {
     case S_IFDIR:
@@ -90,6 +99,7 @@ Result<std::vector<DirectoryEntry>> StoredDirectory::entries() {
 std::shared_ptr<Node> StoredDirectory::set_entry(std::string_view name, const std::shared_ptr<Node>& node) {
   const auto slot = entries_.try_emplace(std::string(name)).first;
   std::shared_ptr<Node> old = std::exchange(slot->second, node);
+  bytes_of_names_ += bytes_of_entry(name) * ((node ? 1 : 0) - (old ? 1 : 0));
   if (old) {
     detach(*old);
   }
@@ -99,6 +109,15 @@ std::shared_ptr<Node> StoredDirectory::set_entry(std::string_view name, const st
     entries_.erase(slot);
   }
   return old;
+}
+
+uint32_t StoredDirectory::growth_for(std::string_view name) const {
+  return std::max(pages_for(bytes_of_names_ + bytes_of_entry(name)), pages_) - pages_;
+}
+
+void StoredDirectory::grow(uint32_t pages) {
+  pages_ += pages;
+  add_own_pages(pages);
 }
 
 void StoredDirectory::attach(std::string_view name, Node& node) {

@@ -32,6 +32,9 @@ class StoredDirectory : public Directory {
   // Null removes the name, which must have been looked up. Gives what it replaced. Only link counts follow: names.h has
   // the operations with their checks, times, events and journal.
   std::shared_ptr<Node> set_entry(std::string_view name, const std::shared_ptr<Node>& node);
+  // How many pages ext4 would add to it for one more name. It never gives any back while the folder lasts.
+  [[nodiscard]] uint32_t growth_for(std::string_view name) const;
+  void grow(uint32_t pages);
   // Removes everything below, leaving the lower layer bare. Children hold their parents, so a tree needs this to go.
   void clear();
   // Whether it has another name or parent than it began with.
@@ -50,7 +53,9 @@ class StoredDirectory : public Directory {
 
   Entries entries_;  // Null hides a name of the lower layer.
   uint32_t subfolders_ = 0;
-  uint64_t first_place_ = 0;  // As `inode_for` numbers it.
+  uint32_t pages_ = 1;
+  int64_t bytes_of_names_ = 0;  // Beyond those of the lower layer.
+  uint64_t first_place_ = 0;    // As `inode_for` numbers it.
 };
 
 // A folder whose lower layer is one of the host's, the scenario's or the image's.
