@@ -1,2 +1,4 @@
-add_executable(drill_client client.c)
-target_compile_definitions(drill_client PRIVATE _GNU_SOURCE)
+foreach(guest client store)
+  add_executable(drill_${guest} ${guest}.c)
+  target_compile_definitions(drill_${guest} PRIVATE _GNU_SOURCE)
+endforeach()

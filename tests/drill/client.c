@@ -7,8 +7,9 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <time.h>
 #include <unistd.h>
+
+#include "say.h"
 
 enum {
   kFirstServer = 3,
@@ -21,14 +22,6 @@ enum {
 };
 
 static long memory[kPages][kWordsInAPage];
-
-static long now(clockid_t clock) {
-  struct timespec time;
-  clock_gettime(clock, &time);
-  return time.tv_sec * 1000000000L + time.tv_nsec;
-}
-
-#define SAY(format, ...) dprintf(1, "%ld %ld " format "\n", now(CLOCK_MONOTONIC), now(CLOCK_REALTIME), __VA_ARGS__)
 
 static FILE* dial(const char* server) {
   const struct addrinfo hints = {.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};

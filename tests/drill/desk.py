@@ -17,7 +17,7 @@ from drill.record import Record, read_json, sums_of_outputs_in
 
 SECOND = 10**9
 INTERVAL = SECOND // 10
-SUMMARY_KEYS = "status reason ended digest saved_until_ns virtual_seconds copies detached warnings".split()
+SUMMARY_KEYS = "status reason ended digest saved_until_ns virtual_seconds copies detached verdict warnings".split()
 
 
 class GiveUp(Exception):

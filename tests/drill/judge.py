@@ -3,17 +3,20 @@
 import bisect
 import csv
 import json
+import re
 import zlib
 from collections import Counter, defaultdict
 from enum import Enum
 from itertools import accumulate, pairwise
 from typing import NamedTuple
 
-from drill.plan import SENT_FILE, SITE_LATENCY_MS
+from drill.plan import CUT_PORTS, OUTAGE_MS, SENT_FILE, SIDES, SITE_LATENCY_MS, STORES, STORES_FILES, outages_of
 from drill.record import Record, outputs_in
 
 UPTIME_AT_START_NS = 100 * 10**9
 PATH_NS = 2 * SITE_LATENCY_MS * 10**6
+# Routes follow a change after this, by default.
+RECONVERGE_NS = 50 * 10**6
 # For a client's own computing.
 SLACK_NS = 10**6
 
@@ -30,6 +33,9 @@ class Promise(Enum):
     CLOCKS = "guests perceive no gap"
     STATE = "guests keep their memory and files"
     ANSWERS = "the servers' answers are linearizable"
+    DISKS = "a kill leaves on each disk just what was synced there"
+    OUTAGES = "an outage strikes just what its event names"
+    VERDICT = "only a run that has heard its reporters passes"
 
 
 class Call(NamedTuple):
@@ -52,6 +58,9 @@ class Judge:
             self._check_shown_output()
             self._check_packets()
             self._check_clients()
+            self._check_outages()
+            self._check_stores()
+            self._check_verdicts()
 
     def _expect(self, promise: Promise, holds: object, *detail: object) -> None:
         self.checks[promise] += 1
@@ -122,6 +131,49 @@ class Judge:
                     sent, arrival, delivered = (int(row[f"{key}_ns"]) for key in ["sent", "arrival", "delivered"])
                     self._expect(Promise.PACKETS, sent + PATH_NS <= arrival, row)
                     self._expect(Promise.PACKETS, 0 <= delivered - arrival <= self.plan.window_ns, row)
+
+    def _check_outages(self) -> None:
+        outages = outages_of(self.plan)
+        fates = Counter[str]()
+
+        def lies_in(outage_ms: int, instant: int, margin: int) -> bool:
+            return outage_ms * 10**6 - margin <= instant < (outage_ms + OUTAGE_MS) * 10**6 + margin
+
+        with (self.record.hurt / "trace.csv").open() as trace:
+            for row in csv.DictReader(trace):
+                sent, ends, fate = int(row["sent_ns"]), {row["src"], row["dst"]}, row["fate"]
+                has_port = {int(row["src_port"]), int(row["dst_port"])} & set(CUT_PORTS)
+                is_named = has_port and all(ends & set(side) for side in SIDES)
+                fates[fate] += 1
+                if fate == "delivered":
+                    is_parted = is_named and lies_in(outages.partition, sent, -SLACK_NS)
+                    is_cut_off = "redis1" in ends and lies_in(outages.router, sent, -PATH_NS)
+                    self._expect(Promise.OUTAGES, not is_parted and not is_cut_off, row)
+                elif fate == "partition":
+                    self._expect(Promise.OUTAGES, is_named and lies_in(outages.partition, sent, SLACK_NS), row)
+                elif fate in ("link_down", "no_route"):
+                    is_cut_off = "redis1" in ends and lies_in(outages.router, sent, RECONVERGE_NS + PATH_NS)
+                    self._expect(Promise.OUTAGES, is_cut_off, row)
+        self._expect(Promise.OUTAGES, fates["partition"] and fates["link_down"], "an outage met no packet:", fates)
+
+    def _check_stores(self) -> None:
+        """A counter is found as it was last synced, or as in a sync that the kill cut short."""
+        lives = len(outages_of(self.plan).rack) + 1
+        for store in STORES:
+            output = (self.record.hurt / "guests" / store / "stdout").read_text()
+            self._expect(Promise.OUTAGES, output.count(" found ") == lives * len(STORES_FILES), store, "missed a kill")
+            possible = {file: {"0"} for file in STORES_FILES}
+            for what, file, counter in re.findall(r"(found|syncing|synced) (\S+) (\d+)\n", output):
+                if what == "found":
+                    self._expect(Promise.DISKS, counter in possible[file], store, file, counter, possible[file])
+                possible[file] = {counter, *(possible[file] if what == "syncing" else [])}
+
+    def _check_verdicts(self) -> None:
+        """The stores print their `done` lines a second before the end."""
+        final = json.loads((self.record.hurt / "summary.json").read_text())
+        for summary in [final, *(entry["summary"] for entry in self.record.entries("collected", "interrupted"))]:
+            has_passed, has_completed = summary.get("verdict") == "passed", summary.get("status") == "completed"
+            self._expect(Promise.VERDICT, has_passed == has_completed, summary.get("verdict"), summary.get("status"))
 
     def _check_clients(self) -> None:
         counters: dict[tuple[str, str], list[Call]] = defaultdict(list)

@@ -144,6 +144,17 @@ class Machine:
         self.may_lack_rack = bool(self.rack) and not self.states_rack
         shutil.rmtree(self.data, ignore_errors=True)
 
+    def swap_with(self, other: "Machine") -> None:
+        """Switches both off. Each address then leads to the other's data, in the other's rack."""
+        self.kill()
+        other.kill()
+        shell(
+            f"""mv {self.data} {ROOT}/carried; mv {other.data} {self.data}; mv {ROOT}/carried {other.data}
+            sync -f {self.disk} {other.disk}"""
+        )
+        self.rack, other.rack = other.rack, self.rack
+        self.states_rack, other.states_rack = other.states_rack, self.states_rack
+
     def fail_disk(self) -> None:
         """A real one drops whatever ext4 has not committed, and gives errors until `restart_disk`."""
         if self.image:

@@ -3,10 +3,17 @@
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
-from typing import Any
+from typing import Any, NamedTuple
 
 SENT_FILE = Random(1).randbytes(1 << 20)
 SITE_LATENCY_MS = 4
+# The default `epoch`, in seconds since 1970.
+EPOCH = 1_893_456_000
+STORES = ["store0", "store1"]
+STORES_FILES = ["/wal/counter", "/log/counter", "/dev/sdb"]
+# Only these ports are cut between these sides. The stores use port 7001 too.
+SIDES, CUT_PORTS = [["store0", "client0"], ["store1", "redis0"]], [6379, 7000]
+OUTAGE_MS = 1000
 # Virtual ones. A step that waits for more to be saved may use more than its half.
 SECONDS_PER_STEP = 12
 WEIGHTS_OF_STEPS = {
@@ -21,6 +28,7 @@ WEIGHTS_OF_STEPS = {
     "fault_in_drain": 2,
     "add": 3,
     "other_rack": 2,
+    "swap": 2,
     "sigterm": 2,
     "stop": 2,
     "take_back": 1,
@@ -66,12 +74,31 @@ def draw(seed: int, steps: int) -> Plan:
     )
 
 
-def scenario_of(plan: Plan, client: Path, sent_file: Path) -> dict[str, Any]:
+class Outages(NamedTuple):
+    """When each begins, in milliseconds. No two overlap."""
+
+    router: int  # That of redis1.
+    partition: int
+    rack: list[int]  # That of the stores.
+
+
+def outages_of(plan: Plan) -> Outages:
+    dice = Random(f"{plan.seed} outages")
+    slots = dice.sample(range(2000, plan.seconds * 1000 - 3000, OUTAGE_MS + 500), 5)
+    router, partition, *rack = (slot + dice.randrange(300) for slot in slots)
+    return Outages(router, partition, rack)
+
+
+def scenario_of(plan: Plan, client: Path, store: Path, sent_file: Path) -> dict[str, Any]:
     dice = Random(plan.seed)
     sites = [f"site{number}" for number in range(plan.sites)]
     servers = ["redis0", "redis1"]
     redis = "redis-server --protected-mode no --appendonly yes --appendfsync always --auto-aof-rewrite-min-size 10kb"
-    kinds = {"process": {}, "vm": {"kind": "vm", "memory": "192MiB"}, "measured": {"cpu": {"model": "measured"}}}
+    kinds: dict[str, dict[str, Any]] = {
+        "process": {},
+        "vm": {"kind": "vm", "memory": "192MiB"},
+        "measured": {"cpu": {"model": "measured"}},
+    }
     guests = {
         "redis": {
             "count": len(servers),
@@ -87,17 +114,43 @@ def scenario_of(plan: Plan, client: Path, sent_file: Path) -> dict[str, Any]:
             "expect": "running",
             "files": {"sent.bin": str(sent_file)},
         },
+        **{
+            name: {
+                "run": ["./store", str(EPOCH + plan.seconds - 1), peer, *STORES_FILES],
+                "at": "shelf",
+                "access": {"latency": f"{SITE_LATENCY_MS}ms"},
+                "expect": "running",
+                "done": " finished [0-9]+$",
+                "files": {"store": str(store)},
+                "disks": {
+                    "wal": {"at": "/wal", "like": "nvme"},
+                    "log": {"at": "/log", "like": "hdd"},
+                    "raw": {"device": "/dev/sdb", "size": "1GiB", "stalls": {"every": "1s..2s", "for": "20ms"}},
+                },
+                **kinds[kind],
+            }
+            for name, peer, kind in zip(STORES, reversed(STORES), ["process", plan.guests])
+        },
     }
-    events = [
+    events: list[dict[str, Any]] = [
         {"at": f"{dice.randrange(2000, plan.seconds * 900)}ms", action: dice.choice(servers), "for": "700ms"}
         for action in ["kill", "kill", "kill", "pause"]
     ]
-    links = [{"between": ["hub", site], "latency": f"{SITE_LATENCY_MS}ms", "bandwidth": "1Gbps"} for site in sites]
+    outages, length = outages_of(plan), f"{OUTAGE_MS}ms"
+    events += [
+        {"at": f"{outages.router}ms", "router": sites[1], "set": {"down": True}, "for": length},
+        {"at": f"{outages.partition}ms", "partition": SIDES, "ports": CUT_PORTS, "for": length},
+        *({"at": f"{at}ms", "kill": {"at": "shelf"}, "for": "100ms"} for at in outages.rack),
+    ]
+    routers = [*sites, "shelf"]
+    links = [{"between": ["hub", each], "latency": f"{SITE_LATENCY_MS}ms", "bandwidth": "1Gbps"} for each in routers]
     return {
         "duration": f"{plan.seconds}s",
         "seed": plan.seed,
         "window": f"{plan.window_ns}ns",
-        "network": {"routers": ["hub", *sites], "links": links},
+        "network": {"routers": ["hub", *routers], "links": links},
         "guests": guests,
         "events": events,
+        "metrics": {"found": {"from": STORES, "match": " found ", "reduce": "count"}},
+        "checks": {"recovered": {"metric": "found", "at_least": len(STORES) * len(STORES_FILES)}},
     }

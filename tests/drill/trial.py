@@ -176,6 +176,17 @@ class Trial:
             desk.name_rack(host)
         desk.settle()
 
+    def swap(self) -> None:
+        """Two hosts come back at each other's addresses."""
+        one = self.victim()
+        other = self.dice.choice(self.all_but(one))
+        self.record.note("fault", host=f"{one} {other}", fault="swapped")
+        one.swap_with(other)
+        for host in self.dice.sample([one, other], 2):
+            host.boot()
+            self.rest()
+        self.desk.settle(may_stop=True)
+
     def refused_add(self) -> None:
         """Of a host that only the coordinator reaches, if that is no host."""
         host = self.new_host("")
@@ -230,9 +241,9 @@ class Trial:
 
     def begin(self) -> None:
         desk, scenario = self.desk, ROOT / "scenario.yaml"
-        client = Path(shutil.copy(BUILD / "tests/drill/drill_client", ROOT))
+        client, store = (Path(shutil.copy(BUILD / f"tests/drill/drill_{name}", ROOT)) for name in ["client", "store"])
         (ROOT / "sent.bin").write_bytes(SENT_FILE)
-        scenario.write_text(json.dumps(scenario_of(self.plan, client, ROOT / "sent.bin")))
+        scenario.write_text(json.dumps(scenario_of(self.plan, client, store, ROOT / "sent.bin")))
         if self.plan.guests != "measured":
             desk.finish(desk.machine.start("run", scenario, "--cores", 1, "--out", ROOT / "calm"), 0)
             keep_results(ROOT / "calm", self.record.calm)

@@ -78,6 +78,13 @@ VIOLATIONS = [
     (Promise.STATE, in_both(CLIENT, "memory 32", "memory 31")),
     (Promise.STATE, in_both(CLIENT, r"(byte \d+) \d+", r"\1 -1")),
     (Promise.ANSWERS, in_both(CLIENT, "answer 9\n", "answer 2\n")),
+    (Promise.DISKS, in_both("guests/store0/stdout", r"(found /dev/sdb [1-9]\d*)", r"\g<1>1")),
+    (Promise.DISKS, in_both("guests/store1/stdout", r"(found /wal/counter) [1-9]\d*", r"\1 0")),
+    (Promise.OUTAGES, in_both("guests/store1/stdout", " found ", " lost ")),
+    (Promise.OUTAGES, in_both("trace.csv", r",7000(,\d+,partition)", r",7001\1")),
+    (Promise.OUTAGES, in_both("trace.csv", r"(?m)^\d+(.*,link_down)", r"1\1")),
+    (Promise.VERDICT, in_results("summary.json", r'("verdict": ?)"passed"', r'\1"inconclusive"')),
+    (Promise.VERDICT, in_last("interrupted", {"summary": {"status": "interrupted", "verdict": "passed"}})),
 ]
 
 
