@@ -23,10 +23,13 @@ def test_a_resume_that_finds_every_host_empty_claims_no_second_copy(make_rig):
 def test_nor_does_one_in_a_folder_that_collect_has_made(simclock, make_rig):
     rig = make_rig(2)
     run = stopped_at_a_checkpoint(rig, spread())
+    for host in rig.hosts:
+        rig.start_agent(host)
     folder = simclock.fresh_path("results")
     collected = rig.collect(folder, run=run.summary["run"]).wait()
     assert collected.summary["copies"] == 2
     for host in rig.hosts:
+        rig.kill_agent(host)
         shutil.rmtree(folder_of(rig, host, run))
         rig.start_agent(host)
     assert rig.resume(folder).wait(1).summary["copies"] == 1
