@@ -110,6 +110,9 @@ void Supervisor::follow_settings(const scenario::GuestEvent& event) {
 }
 
 void Supervisor::renew(const scenario::Renewal& renewal) {
+  if (!renewal.image.empty()) {
+    kernel_.files().change_image(timeline_.version());
+  }
   for (const uint32_t disk : renewal.emptied_disks) {
     kernel_.files().empty_disk(disk);
   }

@@ -141,9 +141,6 @@ void RenewalReader::read_programs(const Field& event, GuestId id, Renewal& renew
     image->fail(
         fmt::format("{} began with no `image`, so it cannot get one; `run` can give it other programs", guest.name));
   }
-  if (image && guest.kind != GuestKind::kVm) {
-    image->fail("only a guest of kind: vm can get a new image");
-  }
   DocumentNode entry = group.members.settings_of(id - group.first).node();
   std::erase_if(entry.children, [&](const DocumentNode& own) {
     return (image && own.key == "image") || (run && (own.key == "run" || own.key == "entrypoint" || own.key == "args"));

@@ -49,7 +49,7 @@ def lines_of(run, guest="db"):
     return [line.split() for line in run.stdout(guest).splitlines()]
 
 
-@pytest.mark.parametrize("kind", ["vm"])
+@BOTH_KINDS
 def test_a_new_image_goes_under_all_that_the_guest_has_written(simclock, kind):
     tool = file("bin/migrate", "#!/bin/sh\necho migrated $FLAVOUR\n", 0o755)
     new = image(simclock, "v2", folder("opt"), file("opt/new", "new\n"), tool)
@@ -76,7 +76,7 @@ def test_a_new_image_goes_under_all_that_the_guest_has_written(simclock, kind):
     simclock.check_crash_changes_nothing(scenario, run, after=1.4)
 
 
-@pytest.mark.parametrize("kind", ["vm"])
+@BOTH_KINDS
 def test_an_empty_disk_is_as_at_the_first_boot_and_keeps_the_present_image(simclock, kind):
     events = [
         {"at": "1s", "kill": "db", "for": "100ms", "image": image(simclock, "v2")},
@@ -126,7 +126,7 @@ def test_a_guest_that_is_not_off_is_missed(simclock):
 def test_what_cannot_be_meant_is_refused(simclock):
     kill = {"at": "1s", "kill": "db", "for": "1s"}
     new = image(simclock, "v2")
-    scenario = upgradable(simclock, "vm", [])
+    scenario = upgradable(simclock, "process", [])
     scenario["guests"]["plain"] = shell("sleep 9")
     for events, complaint in [
         ([kill | {"image": image(simclock, "v2", user="app")}], "give the guest a `user`"),

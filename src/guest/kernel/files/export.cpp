@@ -67,12 +67,6 @@ bool lies_in_moved_folder(const Node& node) {
   return false;
 }
 
-// A power loss may undo a file's times and leave its new bytes, and `corrupt` changes no time.
-bool is_changed(const Node& node) {
-  const auto* file = dynamic_cast<const RegularFile*>(&node);
-  return node.attributes().changed != host_file_time() || (file != nullptr && file->has_saved_bytes());
-}
-
 // A file of the image may have been changed through just one of its names.
 void load_other_names_of_changes(StoredDirectory& top) {
   std::set<uint64_t> inodes;
@@ -201,6 +195,12 @@ class TreeExport {
 };
 
 }  // namespace
+
+// A power loss may undo a file's times and leave its new bytes, and `corrupt` changes no time.
+bool is_changed(const Node& node) {
+  const auto* file = dynamic_cast<const RegularFile*>(&node);
+  return node.attributes().changed != host_file_time() || (file != nullptr && file->has_saved_bytes());
+}
 
 void export_folders(StoredDirectory& working_folder, bool only_changes,
                     const std::map<std::string, StoredDirectory*>& volumes, guest::FileSink& sink) {

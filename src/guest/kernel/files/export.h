@@ -7,7 +7,11 @@
 
 namespace simclock::kernel {
 
+class Node;
 class StoredDirectory;
+
+// Whether the guest has made or changed it.
+bool is_changed(const Node& node);
 
 // Each entry is recorded with its whole path, so the records of a tree grow with the square of its depth. A folder past
 // either limit begins anew at the top, and a link in its place gives its new name.

@@ -113,6 +113,10 @@ void FileSystem::lose_power() {
 
 void FileSystem::empty_disk(size_t number) { layout_->empty_disk(number); }
 
+void FileSystem::change_image(uint32_t version) {
+  layout_->change_image(HostPath::root_of(volume_->kernel().id(), version));
+}
+
 void FileSystem::renew_for_container() {
   layout_->renew_memory_mounts();
   const auto found = volume_->root()->entry("etc");

@@ -60,6 +60,8 @@ class FileSystem {
   void lose_power();
   // While the power is off. That disk becomes as it was at the start; 0 is the guest's own.
   void empty_disk(size_t number);
+  // Likewise: the image of that version of the guest takes the place of the one that it has.
+  void change_image(uint32_t version);
   void renew_for_container();
   // A `corrupt` event. What it hits is noted in the records.
   void corrupt(const scenario::Corruption& corruption);

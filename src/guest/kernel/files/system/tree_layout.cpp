@@ -8,6 +8,7 @@
 #include "guest/kernel/files/system/block_device.h"
 #include "guest/kernel/files/system/devices.h"
 #include "guest/kernel/files/system/etc.h"
+#include "guest/kernel/files/system/image_swap.h"
 #include "guest/kernel/files/system/proc.h"
 #include "guest/kernel/files/system/tables.h"
 #include "guest/kernel/files/tree/path_walk.h"
@@ -166,7 +167,7 @@ std::shared_ptr<Node> node_to_mount(Volume& volume, size_t index) {
 }
 
 void put_etc(Volume& volume) {
-  const HostPath etc = HostPath::root_of(volume.kernel().id()) / "etc";
+  const HostPath etc = static_cast<const HostDirectory&>(*volume.root()).lower_layer() / "etc";
   const auto folder = put_folder_at<EtcDirectory>(volume, "/etc", {}, etc);
   if (const auto facts = etc.in_image() ? etc.facts() : Errno{ENOENT}; facts && S_ISDIR(facts->mode)) {
     folder->restore_attributes(info_from(*volume.root(), "etc", etc, *facts).attributes);
@@ -191,6 +192,19 @@ void TreeLayout::put_own_folders(Volume& volume) {
     put_folder_at(volume, volume.kernel().spec().working_folder, {.is_users = true});
   } else if (!volume.root()->entry("tmp")) {
     put_folder_at(volume, "/tmp", {.permissions = kSharedFolder});
+  }
+}
+
+void TreeLayout::change_image(const HostPath& image) {
+  std::set<const Node*> staying;
+  for (size_t index = 0; index < mounted_.size(); ++index) {
+    if (!volume_.kernel().spec().mounts[index].follows_image()) {
+      staying.insert(mounted_[index].get());
+    }
+  }
+  swap_image(*volume_.root(), image, staying);
+  if (!volume_.root()->entry("tmp")) {
+    put_folder_at(volume_, "/tmp", {.permissions = kSharedFolder});
   }
 }
 

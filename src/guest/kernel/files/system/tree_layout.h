@@ -24,6 +24,8 @@ class TreeLayout {
   void renew_memory_mounts();
   // Just after a power loss. That disk becomes as it was at the start.
   void empty_disk(size_t number);
+  // Likewise. What the guest has made, changed or removed stays so, and its volumes keep all that they have.
+  void change_image(const HostPath& image);
 
  private:
   static void put_own_folders(Volume& volume);

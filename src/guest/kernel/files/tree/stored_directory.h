@@ -41,6 +41,17 @@ class StoredDirectory : public Directory {
   [[nodiscard]] bool was_moved() const;
   // Drops whatever is unused and can be loaded again. Gives the number of entries that stay.
   size_t drop_unused();
+  // Those names are the lower layer's to answer for again.
+  template <class Choose>
+  void forget_entries_if(Choose choose) {
+    std::erase_if(entries_, [&](const auto& entry) {
+      const bool goes = entry.second && choose(*entry.second);
+      if (goes) {
+        detach(*entry.second);
+      }
+      return goes;
+    });
+  }
 
  protected:
   [[nodiscard]] virtual bool has_lower_layer() const { return false; }
@@ -64,6 +75,7 @@ class HostDirectory : public StoredDirectory {
   HostDirectory(const NodeInfo& info, HostPath path) : StoredDirectory(info), path_(std::move(path)) {}
 
   [[nodiscard]] const HostPath& lower_layer() const { return path_; }
+  void set_lower_layer(HostPath path) { path_ = std::move(path); }
 
  protected:
   [[nodiscard]] bool has_lower_layer() const override { return true; }
