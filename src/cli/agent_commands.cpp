@@ -3,6 +3,7 @@
 #include <semaphore.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <csignal>
 #include <thread>
 
@@ -42,6 +43,16 @@ FileDescriptor open_listener(const AgentOptions& options) {
   return listener;
 }
 
+// A stray space would make one rack into two.
+void check_rack(const std::string& name) {
+  constexpr size_t kLongest = 255;
+  const auto is_control = [](unsigned char each) { return each < ' ' || each == 0x7f; };
+  if (name.size() > kLongest || name.starts_with(' ') || name.ends_with(' ') || std::ranges::any_of(name, is_control)) {
+    throw InputError(fmt::format(
+        "--rack: a name has at most {} bytes, no control characters, and no space at either end", kLongest));
+  }
+}
+
 // A second SIGTERM ends the agent at once.
 void drain_on_sigterm(cluster::Agent& agent, cluster::Caretakers& caretakers) {
   static sem_t asked;
@@ -72,6 +83,7 @@ void add_agent_commands(CLI::App& app) {
   // journal/decisions/engine/few-local-hosts.md.
   agent.add_flag("--local", options->is_local, "One of the agents that --hosts starts")->group("");
   agent.callback([options] {
+    check_rack(options->rack);
     cluster::keep_to_one_kind_of_core();
     cluster::Agent host(
         options->data, cluster::Key::load(options->key_file),

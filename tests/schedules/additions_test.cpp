@@ -122,8 +122,8 @@ TEST(Additions, WaitUntilTheOldAddressOfAHostThatHasMovedIsGivenUp) {
     schedule.roll_back(machine, schedule.hosts[1]->disk.back_up());
     schedule.start_agent(machine);
     schedule.run_for(500ms);
-    EXPECT_EQ(schedule.finish(add(schedule, machine)).reason,
-              is_a_copy ? "host3:7400 cannot be added: its agent is host1 of this run" : "");
+    EXPECT_THAT(schedule.finish(add(schedule, machine)).reason,
+                testing::MatchesRegex(is_a_copy ? ".*cannot be added: its agent is host1 of this run.*" : ""));
   });
 }
 

@@ -205,6 +205,56 @@ TEST(Racks, ANewRunThatGoesOnFromAnotherKeepsThoseOfTheHostsThatAnswer) {
   });
 }
 
+TEST(Racks, ARunThatDiesBeforeItsFirstLedgerKeepsThoseThatItWasGiven) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(4, 4);
+    put_in_racks(schedule, "abac");
+    schedule.delay_of = [](const Notice& notice) {
+      return std::holds_alternative<Promised>(notice.body) ? 900ms : 0ms;
+    };
+    Machine& desk = schedule.begin_run().machine;
+    schedule.run_for(700ms);
+    ASSERT_EQ(schedule.count<Commit>(), 0U);
+    end_commands(schedule);
+    schedule.delay_of = [](const Notice&) { return 0ms; };
+    schedule.run_for(2s);
+    resume_by_folder(schedule, desk);
+    await_takeover(schedule);
+    EXPECT_EQ(racks_in_ledger(schedule), "abac");
+  });
+}
+
+TEST(Racks, ThoseThatAreOnlyWrittenIntoTheRememberedFileAreWarnedOf) {
+  for_each_seed(1, [](uint64_t) {
+    Schedule schedule(3, 3);
+    put_in_racks(schedule, "");
+    schedule.cluster_file = cluster_file_of({0, 1, 2});
+    Machine& desk = schedule.run().machine;
+    end_commands(schedule);
+    put_in_racks(schedule, "aba");
+    const Command& resumed = resume_by_folder(schedule, desk);
+    await_takeover(schedule);
+    EXPECT_TRUE(resumed.has_said("the cluster file puts host1:7400 in rack b"));
+  });
+}
+
+TEST(Racks, ACopyOfADiskDoesNotTakeItsPlaceWhileItRestarts) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(5, 5);
+    put_in_racks(schedule, "aabbc");
+    schedule.run();
+    await_saving(schedule, 5);
+    schedule.roll_back(0, schedule.hosts[3]->disk.back_up());
+    schedule.start_agent(0);
+    schedule.run_for(5s);
+    schedule.kill_agent(3);
+    schedule.run_for(5s);
+    schedule.start_agent(3);
+    schedule.run_for(5s);
+    EXPECT_EQ(schedule.ledger().members(), (Hosts{1, 2, 3, 4}));
+  });
+}
+
 TEST(Racks, AttachPassesOnThatOfAHostWithANewAddressAndOnlyChecksTheRest) {
   for_each_seed(4, [](uint64_t seed) {
     Schedule schedule(3, 3);

@@ -43,6 +43,18 @@ Asking the desk first shifted the schedules, and two old races showed in seeds t
 Two bugs of `hosts add` went too. It answered from a check that an earlier addition had left, and so undid a drain. A check is now thrown away if the table has changed since it began.
 It also refused a disk that had just moved, since its old connection had not yet timed out. It now waits until the old address either speaks again or is given up.
 
+## What a tester found
+
+A tester (model-run) tried the first version on real agents.
+
+- A run that died before its first ledger was resumed with no racks at all, since only ledgers had them. Each founder's disk now keeps the rack that `run` was given for it.
+- Racks that were written into the remembered file of a run without racks were ignored in silence. They are now warned of.
+- A refused copy of a disk took its original's place and rack when the original restarted. The coordinator now remembers that it has heard both. A later coordinator does not.
+- An old file with the addresses spelt otherwise counted as a move of every host. A move now needs the disk to be gone from its old address, and always warns.
+
+The storm's first oracle was wrong in 1 of 11,000 seeds: a snapshot brought back a disk that an empty one had retired, and that rightly has no rack.
+With inheritance put back into `greet`, 3 of 300 seeds fail.
+
 ## What is still believed
 
 A wrong flag, a disk with a named rack that is moved or restored elsewhere without a word, and an old file that the user gives to `resume --cluster` for an empty disk.

@@ -78,7 +78,10 @@ void HostedRun::describe(Facts& facts) {
     facts.capacity.disk_bytes = measure_capacity(facts.data_folder).disk_bytes;
   }
   facts.setup_checksum = stored_setup_checksum(store_.folder()).value_or(0);
-  facts.founded_as = founded_as(store_.folder());
+  if (const auto founder = founded_as(store_.folder())) {
+    facts.founded_as = founder->host;
+    facts.founded_in = founder->named_rack;
+  }
   facts.vote = vote();
   facts.inventory = store_.inventory();
   const std::scoped_lock lock(mutex_);
@@ -208,7 +211,7 @@ std::shared_ptr<const Setup> HostedRun::join(const Join& join, const std::string
   // from a join whose syncs failed.
   storing_setup_ = std::async(std::launch::async, [folder, setup_file, join] {
     if (join.founds) {
-      mark_founder(folder, join.host);
+      mark_founder(folder, {join.host, join.founds_in});
     }
     setup_file.empty() ? sync_path(folder) : store_setup(folder, setup_file);
     sync_path(folder.parent_path());

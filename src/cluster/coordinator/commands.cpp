@@ -176,7 +176,7 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
       site.survey_to_resume(resumption.is_by_deputy || is_hint ? Site::Lineup::kOfLedger
                             : invocation.cluster_file.empty()  ? Site::Lineup::kOfRememberedFile
                                                                : Site::Lineup::kOfNamedFile);
-  for (const std::string& warning : site.unheeded_racks()) {
+  for (const std::string& warning : site.rack_warnings()) {
     add_warning(summary, warning);
     invocation.observer.on_news(warning);
   }

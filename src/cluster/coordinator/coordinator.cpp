@@ -205,6 +205,7 @@ void Coordinator::enlist_all(Beginning& beginning, const std::stop_token& stop) 
     Contact& contact = contacts[host];
     Join join = join_of(host, beginning);
     join.founds = beginning.is_new_run;
+    join.founds_in = beginning.is_new_run ? beginning.hosts.hosts[host].named_rack : "";
     join.renames_disk = copies.contains(host);
     join.loan = beginning.loans.contains(host) ? beginning.loans.at(host) : Loan{};
     enlist(contact, join, setup_, gives_up, stop);

@@ -53,10 +53,19 @@ Hello HostDesk::hello_of(HostId host, const Facts& facts, uint64_t disk) const {
     // `--racks` is for whichever agent the command has started under that number.
     hello.named_rack = {charter_.hosts[host].named_rack};
   }
+  const auto twin = doubles_.find(host);
+  hello.is_copy = twin != doubles_.end() && twin->second.disk == disk && twin->second.is_copy;
   return hello;
 }
 
-std::optional<std::string> HostDesk::refusal_of(HostId host, const Facts& facts, uint64_t disk) const {
+std::optional<std::string> HostDesk::refusal_of(HostId host, const Facts& facts, uint64_t disk) {
+  // A copy must not take its original's place, with that one's rack, just because that one restarts.
+  if (const auto original = host_with_disk(charter_.hosts, disk);
+      original && leader_.roster().is_connected(*original)) {
+    Double& twin = doubles_[host];
+    twin = twin.disk == disk ? twin : Double{disk, WallClock::now()};
+    twin.is_copy |= leader_.roster().last_heard(*original) > twin.since + kTimeToFallSilent;
+  }
   return greet(table(), hello_of(host, facts, disk), leader_.roster().connected()).refusal;
 }
 
@@ -97,6 +106,7 @@ void HostDesk::on_joined(HostId host, const Facts& facts, uint64_t disk) {
   if (const auto check = checks_.find(charter_.hosts[host].address.text()); check != checks_.end()) {
     check->second.is_stale = true;
   }
+  doubles_.erase(host);
   warn_of_unsure_rack(host);
   uninformed_.insert(host);
   farewells_.erase(host);

@@ -32,8 +32,8 @@ class HostDesk {
     return host < charter_.hosts.size() && (charter_.hosts[host].is_drained() || vacant_.contains(host));
   }
 
-  // Both greet the agent, and the first changes nothing.
-  [[nodiscard]] std::optional<std::string> refusal_of(HostId host, const Facts& facts, uint64_t disk) const;
+  // Both greet the agent, and the first leaves the table as it is.
+  [[nodiscard]] std::optional<std::string> refusal_of(HostId host, const Facts& facts, uint64_t disk);
   void on_joined(HostId host, const Facts& facts, uint64_t disk);
   void on_broken(HostId host);
   void on_committed(const Ledger& ledger);
@@ -50,6 +50,13 @@ class HostDesk {
     WallTime asked_at;      // When its answer was last asked for.
     // Since when a copy of a connected host's disk has answered there.
     std::optional<WallTime> copy_since;
+  };
+
+  // A disk that has answered a host's link while it was connected as another host.
+  struct Double {
+    uint64_t disk = kAnyDisk;
+    WallTime since;
+    bool is_copy = false;  // The other has been heard since, so the disk has not just moved.
   };
 
   [[nodiscard]] HostList table() const { return {charter_.hosts, charter_.has_racks}; }
@@ -93,7 +100,8 @@ class HostDesk {
   Join join_;
   Hosts uninformed_;
   std::map<HostId, RackOfAgent> named_racks_;  // Until each has a vote.
-  std::map<std::string, Check> checks_;        // By address.
+  std::map<HostId, Double> doubles_;
+  std::map<std::string, Check> checks_;  // By address.
   std::map<HostId, ListedHost>
       entered_;  // Those that are being added and have no vote yet, as they were listed before.
   // By address, each with when it was last asked for. One is told once the ledger no longer lists its host.

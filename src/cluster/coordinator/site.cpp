@@ -214,6 +214,17 @@ std::optional<std::string> Site::note_rack(HostId host, const Facts& facts, Name
   return greeted.refusal;
 }
 
+// An address may be only another spelling of the one that the run has.
+bool Site::has_moved(const HostAddress& address, uint64_t disk) const {
+  const std::vector<ListedHost>& hosts = ledger_.charter.hosts;
+  const std::optional<HostId> host = host_with_disk(hosts, disk);
+  if (!host || std::ranges::count(hosts, address, &ListedHost::address) > 0) {
+    return false;
+  }
+  const AddressBook former{address_book_.key, address_book_.run, {hosts[*host].address}, kTimeToReachRemote};
+  return inquire(former, 0, {}).facts.vote.disk != disk;
+}
+
 // A file that the user has not named may be older than the disks at its addresses.
 void Site::settle_racks(const std::vector<Contact>& contacts, Lineup lineup) {
   const bool is_named = lineup == Lineup::kOfNamedFile;
@@ -222,6 +233,7 @@ void Site::settle_racks(const std::vector<Contact>& contacts, Lineup lineup) {
     ListedHost& its = list_.hosts[host];
     const size_t line = std::ranges::find(listed_.hosts, its.address) - listed_.hosts.begin();
     const std::string in_file = line < listed_.hosts.size() && !is_hint_ ? listed_.racks[line] : "";
+    list_.has_racks |= !in_file.empty();
     const bool differs = !in_file.empty() && !its.rack().empty() && in_file != its.rack();
     const Facts& facts = contacts[host].facts;
     if (!contacts[host].channel) {
@@ -231,13 +243,17 @@ void Site::settle_racks(const std::vector<Contact>& contacts, Lineup lineup) {
       }
       continue;
     }
-    const bool has_moved = std::ranges::count(ledger_.charter.hosts, its.address, &ListedHost::address) == 0;
-    const auto refusal = note_rack(host, facts, is_named ? NamedRack{in_file, has_moved} : NamedRack{});
+    const bool is_after_move = is_named && differs && has_moved(its.address, facts.vote.disk);
+    const NamedRack named{is_named && !in_file.empty() ? in_file : facts.founded_in, is_after_move};
+    const auto refusal = note_rack(host, facts, named);
+    if (is_after_move && !refusal) {
+      rack_warnings_.push_back(describe_new_rack(its.address, its.rack(), in_file));
+    }
     const std::string& in_run = facts.rack.empty() && !refusal ? named_racks_.at(host).rack.name : facts.rack;
     if (refusal && is_named) {
       refusals.push_back(fmt::format("{} ({}): {}", host_name(host), its.address.text(), *refusal));
-    } else if (!refusal && !in_file.empty() && !in_run.empty() && in_file != in_run) {
-      unheeded_racks_.push_back(describe_unheeded_rack(its.address, in_file, in_run));
+    } else if (!refusal && !in_file.empty() && in_file != in_run) {
+      rack_warnings_.push_back(describe_unheeded_rack(its.address, in_file, in_run));
     }
   }
   if (!refusals.empty()) {

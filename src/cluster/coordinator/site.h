@@ -58,11 +58,13 @@ class Site {
   [[nodiscard]] const AddressBook& address_book() const { return address_book_; }
   [[nodiscard]] HostList host_list(const RunSettings& settings) const;
   [[nodiscard]] std::vector<HostEntry> host_entries(const HostList& list) const;
-  // Both as the last survey for `run` or `resume` has found them. The second has a warning for each line of a cluster
-  // file that differs from the run, and that the user has not given to this command.
+  // Both as the last survey for `run` or `resume` has found them. The warnings are of lines of the cluster file that
+  // differ from the run.
   [[nodiscard]] const std::map<HostId, RackOfAgent>& named_racks() const { return named_racks_; }
-  [[nodiscard]] const std::vector<std::string>& unheeded_racks() const { return unheeded_racks_; }
+  [[nodiscard]] const std::vector<std::string>& rack_warnings() const { return rack_warnings_; }
   [[nodiscard]] const scenario::ClusterFile& file() const { return listed_; }
+  // Whether the ledger lacks that address, and the disk no longer answers where the ledger has it. It calls there.
+  [[nodiscard]] bool has_moved(const HostAddress& address, uint64_t disk) const;
   // If the cluster file says.
   [[nodiscard]] std::optional<uint32_t> copies() const { return listed_.copies; }
   // In its hosts, their racks and roles, and the copies. Call it after a search.
@@ -118,7 +120,7 @@ class Site {
   Ledger ledger_;
   std::vector<HostAddress> left_out_;
   std::map<HostId, RackOfAgent> named_racks_;
-  std::vector<std::string> unheeded_racks_;
+  std::vector<std::string> rack_warnings_;
 };
 
 std::map<HostId, Vote> votes_of(const std::vector<Contact>& contacts);

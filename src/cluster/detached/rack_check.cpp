@@ -17,9 +17,10 @@ RackCheck::RackCheck(const Onlooker& onlooker, bool is_named, Warn warn) : onloo
         file.racks[line] == hosts[*host].rack()) {
       continue;
     }
-    if (is_named && std::ranges::count(hosts, file.hosts[line], &ListedHost::address) == 0) {
+    if (is_named && onlooker.site().has_moved(file.hosts[line], disk)) {
       moves_.push_back({HostRequest::Kind::kMove, file.hosts[line].text(), file.racks[line], disk});
-    } else if (!hosts[*host].rack().empty()) {
+      racks_before_[disk] = hosts[*host].rack();
+    } else {
       warn_(describe_unheeded_rack(file.hosts[line], file.racks[line], hosts[*host].rack()));
     }
   }
@@ -33,6 +34,9 @@ void RackCheck::pass_on() {
       const auto answer = hear<HostAnswer>(*hosts.call(coordinator.value(), move, {}), {hosts.host_timeout});
       if (answer.kind == HostAnswer::Kind::kRefused) {
         warn_(answer.text);
+      } else if (const std::string& before = racks_before_.at(move.disk);
+                 answer.kind == HostAnswer::Kind::kDone && !before.empty()) {
+        warn_(describe_new_rack(scenario::parse_host_address(move.host), before, move.rack));
       }
       return answer.kind == HostAnswer::Kind::kRefused || answer.kind == HostAnswer::Kind::kDone;
     } catch (const NetworkError&) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,7 @@ class RackCheck {
   const Onlooker& onlooker_;
   Warn warn_;
   std::vector<HostRequest> moves_;
+  std::map<uint64_t, std::string> racks_before_;  // By disk.
 };
 
 }  // namespace simclock::cluster

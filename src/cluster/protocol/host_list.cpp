@@ -46,10 +46,21 @@ std::string describe_unsure_rack(HostId host, const scenario::HostAddress& addre
 
 std::string describe_unheeded_rack(const scenario::HostAddress& address, const std::string& in_file,
                                    const std::string& in_run) {
+  if (in_run.empty()) {
+    return fmt::format(
+        "the cluster file puts {0} in rack {1}, but it may be older than the disk there, which has no sure rack. "
+        "`simclock hosts DIR add {0} --rack {1}` or `resume --cluster` names it",
+        address.text(), in_file);
+  }
   return fmt::format(
       "the cluster file puts {0} in rack {1}, but the host that answers there is in rack {2}, and stays so. Correct "
       "the file, or start the agent with `--rack {1}` if the host has moved",
       address.text(), in_file, in_run);
+}
+
+std::string describe_new_rack(const scenario::HostAddress& address, const std::string& before, const std::string& now) {
+  return fmt::format("the host that is now at {} was in rack {}, and the cluster file has put it in rack {}",
+                     address.text(), before, now);
 }
 
 std::vector<std::string> find_weak_spots(const HostList& list, uint32_t copies) {

@@ -53,6 +53,7 @@ HostList in_local_racks(HostList list, uint32_t racks);
 
 std::string describe_only_rack(const std::string& rack);
 std::string describe_unsure_rack(HostId host, const scenario::HostAddress& address);
+std::string describe_new_rack(const scenario::HostAddress& address, const std::string& before, const std::string& now);
 // Of a line in a cluster file that was not given for the disk that is there now.
 std::string describe_unheeded_rack(const scenario::HostAddress& address, const std::string& in_file,
                                    const std::string& in_run);

@@ -59,8 +59,10 @@ Greeted greet(HostList table, const Hello& hello, const Hosts& present) {
   const size_t counted = std::ranges::count_if(table.hosts, &ListedHost::counts);
   const std::optional<HostId> known = host_with_disk(table.hosts, hello.disk);
   const std::optional<HostId> other = known == hello.called_as ? std::nullopt : known;
-  if (other && (present.contains(*other) || table.hosts[*other].is_barred())) {
-    return {std::move(table), fmt::format("its agent is {} of this run", host_name(*other))};
+  if (other && (present.contains(*other) || hello.is_copy || table.hosts[*other].is_barred())) {
+    return {std::move(table),
+            fmt::format("its agent is {} of this run, or has a copy of that host's data folder, which you can empty",
+                        host_name(*other))};
   }
   const ListedHost before = known ? table.hosts[*known] : ListedHost{};
   if (auto disagreement = find_disagreement(before, hello)) {

@@ -28,6 +28,7 @@ struct Hello {
   uint64_t disk = kAnyDisk;
   std::string stated_rack;  // By its `--rack`.
   NamedRack named_rack;
+  bool is_copy = false;  // The disk has answered here while it was also heard elsewhere.
 };
 
 struct Greeted {

@@ -272,14 +272,14 @@ std::optional<CheckpointManifest> decode_manifest(const std::string& file) {
                 : std::nullopt;
 }
 
-void mark_founder(const fs::path& folder, HostId host) {
-  write_file_durably(folder / kFounderFile, as_view(seal(kFounderKind, encode(host))));
+void mark_founder(const fs::path& folder, const Founder& founder) {
+  write_file_durably(folder / kFounderFile, as_view(seal(kFounderKind, encode(founder))));
 }
 
-std::optional<HostId> founded_as(const fs::path& folder) {
+std::optional<Founder> founded_as(const fs::path& folder) {
   const std::string file = read_if_there(folder / kFounderFile);
   const auto opened = unseal(kFounderKind, file);
-  return opened ? std::optional(decode_stored<HostId>(std::string(opened->payload), opened->format)) : std::nullopt;
+  return opened ? std::optional(decode_stored<Founder>(std::string(opened->payload), opened->format)) : std::nullopt;
 }
 
 }  // namespace simclock::cluster

@@ -63,9 +63,15 @@ class VoteFile {
 // Nothing if the file is damaged.
 std::optional<CheckpointManifest> decode_manifest(const std::string& file);
 
+struct Founder {
+  HostId host = 0;
+  std::string named_rack;
+  SIMCLOCK_FIELDS(host, SinceFormat(10, named_rack))
+};
+
 // Until the first ledger names the voters, only this tells the disks that a run began on from those that joined it
 // later, or were wiped. The first returns once it is on disk. Saving a vote with a ledger takes the mark away.
-void mark_founder(const std::filesystem::path& folder, HostId host);
-std::optional<HostId> founded_as(const std::filesystem::path& folder);
+void mark_founder(const std::filesystem::path& folder, const Founder& founder);
+std::optional<Founder> founded_as(const std::filesystem::path& folder);
 
 }  // namespace simclock::cluster

@@ -124,6 +124,7 @@ struct Facts {
   // What it has of the run.
   std::optional<HostId> host;
   std::optional<HostId> founded_as;  // If this disk was one of those that the run began on.
+  std::string founded_in;            // The rack that `run` was given for it. No ledger may have that yet.
   Vote vote;
   Inventory inventory;
   uint64_t setup_checksum = 0;  // 0 if it has no sound setup.
@@ -134,8 +135,8 @@ struct Facts {
   std::optional<Ledger> lost_ledger;
   std::optional<std::string> failure;  // Why it could not find out. Nothing else is then told.
   SIMCLOCK_FIELDS(wire_version, build, instance, rack, had_sigterm, data_folder, capacity, defect, defect_for_vms,
-                  fingerprints, traits, round_trip, core_time, host, founded_as, vote, inventory, setup_checksum,
-                  is_at_work, may_be_old, has_lost_vote, lost_ledger, failure)
+                  fingerprints, traits, round_trip, core_time, host, founded_as, founded_in, vote, inventory,
+                  setup_checksum, is_at_work, may_be_old, has_lost_vote, lost_ledger, failure)
 };
 
 // More than a jumbo frame. It goes each way at a join, so that a host that exchanges only small packets stays out.
@@ -163,13 +164,14 @@ struct Join {
   uint64_t setup_bytes = 0;
   std::string adopts;                    // Another run, whose records and checkpoints this one starts with.
   bool founds = false;                   // The run is new, and has had no epoch yet.
+  std::string founds_in;                 // The rack that `run` was given for this host.
   std::set<std::string> disputed_steps;  // Of the hosts' ways to the programs.
   std::string ballast;
   Loan loan;
   bool is_by_deputy = false;  // Who then gives way to a user's command.
   bool renames_disk = false;  // It is a copy of another host's.
 
-  SIMCLOCK_FIELDS(host, addresses, host_timeout, setup_bytes, adopts, founds, disputed_steps, ballast, loan,
+  SIMCLOCK_FIELDS(host, addresses, host_timeout, setup_bytes, adopts, founds, founds_in, disputed_steps, ballast, loan,
                   is_by_deputy, renames_disk)
 };
 

@@ -100,6 +100,23 @@ def test_a_file_that_disagrees_with_an_agent_is_refused(simclock, make_rig, comm
     assert "it is not in that rack, b: its agent states rack c" in refused.said
 
 
+def test_another_spelling_of_an_address_is_no_move_to_another_rack(simclock, make_rig):
+    rig = make_rig(3)
+    with simclock.held_at(1) as gate:
+        run = rig.start(TICKERS, cluster=rig.cluster_file(rig.hosts, racks="abc"), checkpoint_every="100ms")
+        run_to(run, gate, 1).process.kill()
+        run.wait(status=None)
+        cluster = rig.cluster_file(rig.hosts, racks="aac")
+        cluster.write_text(cluster.read_text().replace("10.7.1.2:", "10.7.258:"))
+        assert "its disk is in rack b" in rig.resume(run.dir, cluster=cluster).wait(status=2).said
+
+
+@pytest.mark.parametrize("name", ["a ", "a\nb", "z" * 256], ids=["space", "newline", "long"])
+def test_an_agent_refuses_an_odd_name_for_its_rack(simclock, name):
+    options = dict(listen="127.0.0.1:0", data=simclock.fresh_path("data"), key_file="none", rack=name)
+    assert "--rack: a name has" in simclock("agent", status=2, **options).stderr
+
+
 @pytest.mark.parametrize("pair", [pair for pair in itertools.combinations(range(5), 2) if pair[0] == 0], ids=str)
 def test_three_copies_outlast_two_hosts(simclock, pair):
     with simclock.held_at(1) as gate:

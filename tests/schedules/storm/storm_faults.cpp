@@ -175,7 +175,10 @@ void Storm::roll_back() {
   }
   narrate([&, host = host, at = taken_at] { return fmt::format("host{} goes back to {} s", host, in_seconds(at)); });
   const Version committed = schedule_.ledger().last_commit.value_or(Version{});
+  const uint64_t disk = Audit::vote_of(*hosts_[host]).disk;
   schedule_.roll_back(host, files);
+  // The snapshot is from before a wipe, whose empty disk may have retired it.
+  chronicle_.may_displace_hosts |= Audit::vote_of(*hosts_[host]).disk != disk;
   // It can be a majority only by a tie, or beside a host that was left out.
   audit_.may_fork |= undrained_hosts(Audit::vote_of(*hosts_[host]).ledger().charter).size() == 2;
   for (HostId other = 0; other < hosts_.size(); ++other) {

@@ -52,6 +52,8 @@ void Storm::replace_in_other_rack() {
     return;
   }
   schedule_.wipe(host);
+  // To restore one on the new machine would move the old disk without a word.
+  std::erase_if(snapshots_, [&](const auto& each) { return each.second.host == host; });
   put_in_rack(host, fmt::format("r{}", random_.below(3)));
   narrate([&] { return fmt::format("host{} is replaced by a machine in {}", host, chronicle_.racks[host]); });
   schedule_.start_agent(host);
