@@ -406,7 +406,14 @@ TEST(Racks, ASpareThatIsInstalledAnewAndAddedAgainStaysASpare) {
     schedule.run_for(1s);
     ASSERT_EQ(add_in_rack(schedule, 2, "").reason, "");
     EXPECT_TRUE(schedule.ledger().charter.hosts[seat_of(schedule, 2).value_or(0)].is_spare);
-    EXPECT_FALSE(schedule.run_until([&] { return schedule.has_workers(2); }, 10s));
+    // A lost packet can make it rehearse for another host, which is a spare's job.
+    const auto has_guests = [&] {
+      return std::ranges::any_of(schedule.ledger().logs(),
+                                 [](const StoredFile& log) { return log.name.ends_with("host3.log"); });
+    };
+    EXPECT_FALSE(schedule.run_until(has_guests, 10s));
+    schedule.crash(schedule.has_workers(0) ? 0 : 1);
+    EXPECT_TRUE(schedule.run_until(has_guests, 1min));
   });
 }
 
