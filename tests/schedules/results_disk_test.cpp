@@ -115,6 +115,38 @@ TEST(ResultsDisk, ASyncThatFailsOnceTheHostsHaveEndedTheRunIsNotForgotten) {
   });
 }
 
+TEST(ResultsDisk, NoManifestNamesWhatABookmarkHasFailedToSync) {
+  Tally struck;
+  for_each_seed(8, [&](uint64_t) {
+    Schedule schedule(2, 2);
+    schedule.guests.intervals = 200;
+    schedule.guests.time_for_interval = 100ms;
+    schedule.settings.checkpoint_every = 100ms;
+    Command& run = schedule.run();
+    Disk& disk = run.machine.disk;
+    const std::string records = std::string(kResults) + "/records";
+    // Tapes grow during slow syncs, so a bookmark finds bytes to sync. No manifest is being written then.
+    disk.added_sync_time = 100ms;
+    disk.syncs_to_fail = 1;
+    disk.may_fail = [&](const Inode& inode) {
+      const auto is_that_tape = [&](const auto& file) {
+        return file.first.ends_with(".tape") && &*file.second == &inode;
+      };
+      return !schedule.ledger().outcome && disk.find(records + "/manifest.json.next") == nullptr &&
+             std::ranges::any_of(disk.files_under(records), is_that_tape);
+    };
+    const bool has_failed = schedule.finish(run).status != "completed";
+    struck += has_failed ? 1 : 0;
+    schedule.end_faults();
+    Command& last = has_failed ? schedule.resume(&run.machine) : run;
+    schedule.expect_completed(last);
+    disk.shows_only_synced = true;
+    Audit::check_results(run.machine, last.summary);
+    disk.shows_only_synced = false;
+  });
+  struck.expect_at_least(4);
+}
+
 TEST(ResultsDisk, AResumeThatFindsItFullLeavesNoSummaryThatSaysRunning) {
   for_each_seed(12, [](uint64_t seed) {
     Schedule schedule(3, 3);

@@ -8,4 +8,6 @@
 
 **Fix:** after a bookmark's sync has failed, the writer puts no further manifest in place.
 
+**Test:** `ResultsDisk.NoManifestNamesWhatABookmarkHasFailedToSync`. The seed that found it was lost with the next change of schedules, so this one aims at that sync.
+
 **Failed tries and cost:** stopping after any failure of the disk would have shown less of a run whose disk is merely full.

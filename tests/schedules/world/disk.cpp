@@ -152,7 +152,7 @@ int Disk::sync(Inode& inode) {
   std::string bytes = inode.bytes;
   const Duration longest = random_.chance(kChanceOfALongSync) ? 150ms : sync_time;
   scheduler_.sleep(Duration(random_.below(longest.count())) + added_sync_time);
-  const bool is_to_fail = syncs_to_fail > 0 && bytes != before;
+  const bool is_to_fail = syncs_to_fail > 0 && bytes != before && may_fail(inode);
   syncs_to_fail -= is_to_fail ? 1 : 0;
   if (const int error = is_to_fail ? -EIO : begin_writing()) {
     if (inode.bytes.size() > inode.synced_bytes.size()) {

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -81,6 +82,7 @@ class Disk {
   WallTime hangs_until;
   double failure_chance = 0;   // Of each read, write and sync.
   uint32_t syncs_to_fail = 0;  // The next so many that have bytes to write.
+  std::function<bool(const Inode&)> may_fail = [](const Inode&) { return true; };  // Only these count for that.
   mutable bool shows_only_synced = false;
   uint64_t writes = 0;  // Each wakes those who wait on this.
 
