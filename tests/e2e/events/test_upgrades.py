@@ -1,10 +1,12 @@
 """A guest that is off gets a new image, command or disk."""
 
+from pathlib import Path
+
 import pytest
 import yaml
 
 from support.eventful import KINDS, happened, of_kind, shell
-from support.images import busybox_image, file, folder, hard_link, link
+from support.images import busybox_image, file, folder, hard_link, link, programs_layer
 
 BOTH_KINDS = pytest.mark.parametrize("kind", KINDS)
 # It says what it finds, and leaves its marks.
@@ -141,3 +143,24 @@ def test_what_cannot_be_meant_is_refused(simclock):
         ([{"at": "1s", "crash": "db"}, {"at": "2s", "start": "db", "image": new}], "only a guest that is off"),
     ]:
         assert complaint in simclock("check", simclock.scenario_file(scenario | {"events": events}), status=2).stderr
+
+
+def test_both_kinds_have_one_tree_after_an_image_of_another_shape(simclock):
+    old = [*map(folder, ["t", "t/to-link", "t/to-file", "t/used", "t/gone"]), file("t/to-folder", "1")]
+    old += [file(f"t/{name}", "1") for name in ["to-link/a", "to-file/a", "used/a", "gone/a", "moved", "mode", "one"]]
+    new = [*map(folder, ["t", "t/to-folder", "t/gone", "t/made"]), link("t/to-link", "made"), file("t/used", "2")]
+    new += [file(f"t/{name}", "2") for name in ["to-folder/b", "to-file", "gone/b", "made/b", "moved", "mode", "one"]]
+    old += [hard_link("t/two", "t/one"), *programs_layer("/usr/bin/true"), file("prog", Path("/usr/bin/true"), 0o755)]
+    new += [hard_link("t/two", "t/one"), *programs_layer("/usr/bin/true"), file("prog", Path("/usr/bin/false"), 0o755)]
+    script = """/prog; echo $?; cd /t; find . | sort | xargs stat -c '%n %F %a'; grep -r . . | sort; echo end
+        [ -e /done ] || { mkdir made; echo 3 >made/c; echo 3 >used/c; rm -r gone; mv moved there; chmod 600 mode; }
+        touch /done; sync; sleep 99"""
+    first, second = (busybox_image(simclock, *members) for members in (old, new))
+    guests = {kind: shell(script, kind, image=first, expect="running") for kind in KINDS}
+    events = [{"at": "1s", "kill": KINDS, "for": "10ms", "image": second}]
+    run = simclock.run({"duration": "2s", "guests": guests, "events": events})
+    assert run.stdout("process") == run.stdout("vm")
+    after = run.stdout("process").split("end\n")[1].splitlines()
+    assert after[0] == "1" and "./to-link symbolic link 777" in after
+    contents = "made/c:3 mode:1 one:2 there:1 to-file:2 to-folder/b:2 two:2 used/c:3"
+    assert [line[2:] for line in after if ":" in line] == contents.split()
