@@ -1,6 +1,6 @@
 #include "guest/kernel/files/system/image_swap.h"
 
-#include <ranges>
+#include <algorithm>
 #include <typeinfo>
 #include <vector>
 
@@ -61,7 +61,8 @@ void swap_image(StoredDirectory& root, const HostPath& image, const std::set<con
       }
     }
   }
-  for (const auto& [folder, lower] : std::views::reverse(folders)) {
+  std::ranges::reverse(folders);
+  for (const auto& [folder, lower] : folders) {
     folder->forget_entries_if(is_just_the_images);
     const Result<HostPath::Facts> facts = lower.facts();
     if (facts && folder->parent() && !is_changed(*folder)) {
