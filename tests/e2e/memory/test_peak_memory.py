@@ -16,7 +16,9 @@ if how == "map":
     file.truncate(1 << 40)
     mapped = mmap.mmap(file.fileno(), 1 << 40)
 if how == "child" and os.fork():
-    os.wait()
+    # The process that wakes most often stays in the worker.
+    while True:
+        time.sleep(0.001)
 held = bytearray(b"x") * 150_000_000
 if how in ("shared", "copied"):
     for _ in range(3):
