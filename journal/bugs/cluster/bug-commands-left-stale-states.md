@@ -15,3 +15,6 @@ All were found by testers or by reading (model-run). Each command had put off wr
 `collect` also knew its own earlier warnings by their text, and a study read blamed hosts from a run's log. The summary now lists the warnings that are `rechecked`, and a refused run leaves its study a file.
 
 **Tests:** `results/test_commands_cut_short.py`, `ResultsDisk.AResumeThatFindsItFullLeavesNoSummaryThatSaysRunning`, `Hints.CollectDoesNotKeepTheFailureOfAResumeThatTheRunHasOutlived` and `test_a_run_that_was_set_aside_keeps_no_agent_from_leaving`.
+
+**Still open, by reading:** a run with `--from` gives its local agents the state's logs before they have a vote. A hangup in that moment leaves logs without a vote, which look like a real run's last copies, so `run` still refuses the folder.
+Nothing is lost, and the folder may be removed. Taking logs with several hard links for lent ones was weighed, and dropped since a backup has those too.

@@ -62,3 +62,18 @@ def test_status_of_a_finished_run_gives_the_summarys_figures(simclock):
         f"slowdown {summary['slowdown']:.3g}, {summary['packets']['sent']} packets"
         in simclock("status", run.dir).stdout
     )
+
+
+def test_a_hangup_before_the_first_summary_of_a_run_from_a_state_leaves_a_folder_that_run_takes(simclock):
+    scenario = simclock.scenario_file(
+        {"duration": "3s", "guests": {"a": {"run": ["sh", "-c", "echo a; sleep 2; echo b"]}}}
+    )
+    state, folder = simclock.fresh_path("state"), simclock.fresh_path("results")
+    simclock("run", scenario, until="1s", save=state, cores=1)
+    words = ["run", scenario, "--from", state, "--out", folder, "--cores", "1"]
+    fault = DiskFault(simclock).begin("sync", "*/summary.json.partial")
+    run = start(simclock, fault, folder, *words)
+    wait_for(lambda: fault.has_struck and [*folder.glob("agents/*/runs/*/vote")], "the first election")
+    run.process.send_signal(signal.SIGHUP)
+    run.wait(-signal.SIGHUP)
+    assert Run(simclock, folder, words).wait().stdout("a") == "a\nb\n"
