@@ -25,8 +25,9 @@ Parking all the threads until the last could go would have been less code. It wa
 
 A first run had the VM 3 s late in most trials. I suspected the VM's queue, but the test's own reads had changed access times, and ext4's commit of those fell into the stall.
 
-## What is left
+## The file's lock
 
-Of 90 drawn pairs of calls, 16 differed. In 12 both kinds held the process, and the ends lay 0.5 s apart. That fits Linux submitting the second call's request only after the first has ended, but it was not traced.
-In 4 a cached write or an `fallocate` returned at once, where Linux waits for the file's lock behind a direct transfer, a truncation or a write that reads its page.
-A model of that lock would have to cover shared and exclusive holders, and changes the throughput of every mixed load. It was not built, and an expected failure shows the difference.
+Of 90 drawn pairs of calls, 16 differed at first. In 4 a cached write or an `fallocate` returned at once, where Linux waits for the file's lock behind a direct transfer, a truncation or a write that reads its page.
+The disk now keeps until when each file is locked, and a call that finds it so is held. That needs no queue of waiters, and only ever delays a return.
+
+10 pairs still differ, each by an end 0.5 s later than Linux's. That fits Linux submitting the second call's request only after the first has ended, when the stall is over, but it was not traced.

@@ -5,7 +5,6 @@ import random
 
 import pytest
 
-from support.open_bugs import beside_linux
 from support.stalls import CALLS, ENDINGS, is_comparable, seen_by, stalls, trial
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -14,7 +13,7 @@ OF_THE_WHOLE_DISK = ["sync"]
 
 
 def draw(chance):
-    """Each call has its own file, since a process guest lacks the lock of the test below."""
+    """Each call has its own file, since Linux submits a request only once its call has the file's lock."""
     ending = chance.choice(ENDINGS)
     calls = [call for call in CALLS if is_comparable(ending, call) and call not in OF_THE_WHOLE_DISK]
     return trial(ending, *([chance.choice(calls), file] for file in range(chance.randint(2, 4))))
@@ -29,7 +28,13 @@ def test_a_process_is_held_when_linux_holds_it(simclock, seed):
         assert ours == linux, each
 
 
-@beside_linux("a call that waits for the disk does not lock its file")
-def test_a_cached_write_waits_behind_a_direct_read_of_its_file(simclock, kind):
-    run = simclock.run(stalls([trial("handled", "direct-read", "write")], [kind]))
-    assert seen_by(run, kind)[0]["returned"] == {"0": 13, "1": 13}
+def test_changes_to_a_file_wait_behind_a_call_that_has_its_lock(simclock):
+    pairs = [
+        (holder, change)
+        for holder in ["direct-read", "direct-write", "cold-write", "truncate", "punch", "cold-read"]
+        for change in ["write", "reserve", "shorten", "read"]
+    ]
+    run = simclock.run(stalls([trial("handled", *pair) for pair in pairs]))
+    ours, linux = (dict(zip(pairs, seen_by(run, kind), strict=True)) for kind in ("process", "vm"))
+    assert ours["direct-read", "write"]["returned"] == {"0": 13, "1": 13}
+    assert ours == linux

@@ -58,6 +58,13 @@ bool waits_for_position(Thread& thread, const Transfer& transfer, OpenRegularFil
   return true;
 }
 
+// For a call that has begun to wait for the disk. A ring's request gives the lock back as it is submitted.
+void keep_lock_if_direct(Thread& thread, OpenRegularFile& file) {
+  if ((file.status_flags & O_DIRECT) != 0 && !thread.call.submitted_file) {
+    file.file().lock_until(/*is_sole=*/false, thread.call.disk_wait->work.answered);
+  }
+}
+
 // Null once the bytes are at hand.
 std::optional<SyscallResult> wait_before_read(Thread& thread, const Transfer& transfer, OpenRegularFile& file,
                                               UserBuffer& buffer) {
@@ -75,6 +82,7 @@ std::optional<SyscallResult> wait_before_read(Thread& thread, const Transfer& tr
     return std::nullopt;
   }
   keep_position(thread, transfer, file);
+  keep_lock_if_direct(thread, file);
   return block_or_fail(thread);
 }
 
@@ -169,6 +177,7 @@ SyscallResult write_from(Thread& thread, const Transfer& transfer, UserBuffer& b
   }
   if (waits_after_write(thread, file, transfer.flags, [](CallState& failed) { failed.progress = 0; })) {
     keep_position(thread, transfer, *on_disk(file));
+    keep_lock_if_direct(thread, *on_disk(file));
     return block_or_fail(thread);
   }
   return call.progress;

@@ -122,6 +122,8 @@ void Disk::change(const scenario::Disk& settings) {
   faults_.meet(number_, devices::DiskFaultWatch::kTransfer);
   reads_.follow(retiming);
   writes_.follow(retiming);
+  shared_locks_.follow(retiming);
+  sole_locks_.follow(retiming);
   journal_writes_.follow(retiming);
   statistics.follow(kernel_.now(), retiming);
   kernel_.retime(
@@ -377,10 +379,25 @@ bool Disk::is_moving(Pages pages) const {
          !started_.first_in(pages).empty();
 }
 
-void Disk::hold_caller_for(Pages pages) {
+void Disk::lock_until(Pages file, Lock lock, Instant until) {
+  if (until > kernel_.now()) {
+    (lock == Lock::kSole ? sole_locks_ : shared_locks_).add(kernel_.now(), file, until);
+  }
+}
+
+void Disk::hold_caller_for_lock(Pages file, Lock wanted) const {
+  hold_caller(sole_locks_.last_answer_for(file));
+  if (wanted == Lock::kSole) {
+    hold_caller(shared_locks_.last_answer_for(file));
+  }
+}
+
+Instant Disk::hold_caller_for(Pages pages) {
   DiskWork work{.answered = std::max(writes_.last_answer_for(pages), reads_.last_answer_for(pages)), .disk = number_};
   take_runs_to_write(work, started_, pages);
-  hold_caller(submit_now(std::move(work)));
+  const Instant answered = submit_now(std::move(work));
+  hold_caller(answered);
+  return answered;
 }
 
 DiskWork Disk::sync_of_all() const {
@@ -438,7 +455,7 @@ void Disk::lose_power() {
   failures_to_tell = {};
   cache.drop(Pages::of_disk(number_));
   queue_.lose_power();
-  reads_ = writes_ = {};
+  reads_ = writes_ = shared_locks_ = sole_locks_ = {};
   journal_writes_ = {};
   statistics.lose_power(kernel_.now());
   memory.major_faults = 0;

@@ -61,8 +61,14 @@ class Disk final : private Timer {
   // For a call that has had its effect. It returns no sooner than that instant of this disk's, and no signal ends it.
   void hold_caller(Instant until) const;
   // Pages that are on their way to or from the disk cannot leave the cache, so the call that takes them out waits.
-  void hold_caller_for(Pages pages);
+  // Gives the instant until which it does.
+  Instant hold_caller_for(Pages pages);
   [[nodiscard]] bool is_moving(Pages pages) const;
+  // ext4's lock on a file, which a call keeps while it waits for the disk. Direct transfers share it. Only time is at
+  // stake: a call that finds it taken has its effect at once, and is held until it is free.
+  enum class Lock : uint8_t { kShared, kSole };
+  void lock_until(Pages file, Lock lock, Instant until);
+  void hold_caller_for_lock(Pages file, Lock wanted) const;
 
   // Gives how many dirty pages the writer must now see written, so that it cannot outrun the disk.
   uint64_t add_dirty(Pages pages);
@@ -139,6 +145,8 @@ class Disk final : private Timer {
       retimings_;   // Work is kept by whoever waits for it, and hears of these at its next turn.
   InFlight reads_;  // Their pages are in the cache already.
   InFlight writes_;
+  InFlight shared_locks_;
+  InFlight sole_locks_;
   JournalWrites journal_writes_;
   std::list<DiskWork> background_;
   PageSet started_;  // To be written as soon as the disk has time.

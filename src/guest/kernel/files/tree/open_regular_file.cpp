@@ -70,6 +70,7 @@ Result<size_t> OpenRegularFile::write_at(Thread& thread, UserBuffer& buffer, uin
   if (buffer.remaining() == 0) {
     return Errno{ENOSPC};
   }
+  file().hold_caller_for_lock(/*is_sole=*/!is_direct());
   file().drop_set_id_bits(thread.process().credentials);
   if (file().pages() != nullptr && !ask_disk(*file().pages(), buffer, offset)) {
     // The call fails once it has waited for the disk's answer.
@@ -106,6 +107,7 @@ bool OpenRegularFile::ask_disk(const FilePages& pages, UserBuffer& buffer, uint6
     is_doomed = pages.disk().will_fail_direct_write(buffer.remaining());
   } else if (const uint64_t writable = pages.fetch_edges(offset, buffer.remaining(), writes.work); writable > 0) {
     buffer.limit(writable);
+    file().lock_until(/*is_sole=*/true, writes.work.answered);
   } else {
     is_doomed = true;
   }
@@ -165,6 +167,7 @@ DiskWork OpenRegularFile::begin_read(int64_t offset, size_t count) {
     return begin_cached_read(offset, count);
   }
   const auto [start, length] = span_of_read(offset, count);
+  file().hold_caller_for_lock(/*is_sole=*/false);
   const bool will_be_refused = (start | count) % kSectorBytes != 0;
   DiskWork work = will_be_refused ? DiskWork{} : file().pages()->direct_read(start, length);
   count_io(file().volume().kernel(), kBytesFromDisk, work.direct_bytes);

@@ -318,7 +318,20 @@ Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
   return count_or(done, Errno{EFAULT});
 }
 
+void RegularFile::lock_until(bool is_sole, Instant until) {
+  if (pages_ && !drive().is_raw()) {
+    pages_->disk().lock_until(pages_->all(), is_sole ? Disk::Lock::kSole : Disk::Lock::kShared, until);
+  }
+}
+
+void RegularFile::hold_caller_for_lock(bool is_sole) {
+  if (pages_) {
+    pages_->disk().hold_caller_for_lock(pages_->all(), is_sole ? Disk::Lock::kSole : Disk::Lock::kShared);
+  }
+}
+
 Status RegularFile::resize(uint64_t size) {
+  hold_caller_for_lock(/*is_sole=*/true);
   if (size > kLargestSize) {
     return Errno{EFBIG};
   }
@@ -433,6 +446,7 @@ void RegularFile::reserve(uint64_t offset, uint64_t length) {
   if (MemoryPages* held = memory_pages()) {
     held->allocate(offset, length);
   } else if (FilePages* own = pages()) {
+    hold_caller_for_lock(/*is_sole=*/true);
     note_unsynced();
     preserve_room(offset, length);
     own->allocate(offset, length);
@@ -626,7 +640,8 @@ void RegularFile::discard(uint64_t offset, uint64_t length) {
   if (MemoryPages* held = memory_pages()) {
     held->discard(offset, length);
   } else if (FilePages* own = pages()) {
-    own->disk().hold_caller_for(own->touched_by(offset, length));
+    hold_caller_for_lock(/*is_sole=*/true);
+    lock_until(/*is_sole=*/true, own->disk().hold_caller_for(own->touched_by(offset, length)));
     preserve_room(offset, length);
     losses_.settle(*own, own->covered_by(offset, length));
     free_pages(*this, [&] { own->discard(own->covered_by(offset, length)); });

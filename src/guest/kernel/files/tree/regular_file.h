@@ -57,6 +57,9 @@ class RegularFile
   void before_cached_change(uint64_t offset, uint64_t length);
   // See OrderedData.
   void note_zeroing_at(uint64_t offset);
+  // See Disk::Lock. These do nothing for a file in memory, or a block device.
+  void lock_until(bool is_sole, Instant until);
+  void hold_caller_for_lock(bool is_sole);
   Status resize(uint64_t size);
   Status fill_with_zeros(uint64_t offset, uint64_t length, UndoLog::Kind how = UndoLog::Kind::kHole);
   // How many of these bytes its mount has room for.
