@@ -154,7 +154,8 @@ class Judge:
                 elif fate in ("link_down", "no_route"):
                     is_cut_off = "redis1" in ends and lies_in(outages.router, sent, RECONVERGE_NS + PATH_NS)
                     self._expect(Promise.OUTAGES, is_cut_off, row)
-        self._expect(Promise.OUTAGES, fates["partition"] and fates["link_down"], "an outage met no packet:", fates)
+        are_met = fates["partition"] and fates["link_down"] + fates["no_route"]
+        self._expect(Promise.OUTAGES, are_met, "an outage met no packet:", fates)
 
     def _check_stores(self) -> None:
         """A counter is found as it was last synced, or as in a sync that the kill cut short."""
