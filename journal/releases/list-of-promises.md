@@ -2,7 +2,7 @@
 
 Every promise of the README and the manual of 0.9.0, in a form that can be checked from outside. A number never changes its subject, and
 [the last section](#what-was-weakened) records each weakening, so that later work is not held merely to a manual that it has rewritten.
-P1 to P86 date from 0.3.0, P87 to P92 from 0.6.0, P93 to P111 from 0.7.0, P112 to P129 from 0.8.0, and P130 to P133 from 0.9.0. [promise-checks.md](promise-checks.md) has the results.
+P1 to P86 date from 0.3.0, P87 to P92 from 0.6.0, P93 to P111 from 0.7.0, P112 to P129 from 0.8.0, and P130 to P133 from 0.9.0. P134 to P197 are set aside for a finer list of 0.9.0, and [P198 on](#new-in-0140) date from 0.14.0. [promise-checks.md](promise-checks.md) has the results.
 
 A source is a page of `docs/`, its `guides/` or its `internals/`; *main* is one of the five below. *0.8.0* marks a promise of which
 [some part is stated only by that release's manual](#in-090), and still binds. *T* is `--host-timeout`
@@ -201,7 +201,41 @@ A source is a page of `docs/`, its `guides/` or its `internals/`; *main* is one 
 | P97 | `records/`, `guests/` and the hosts' `runs` are closed to other users until their owner opens them. A scenario's files keep their permission bits. | results | no |
 | P127 | Only `run`, `resume`, `attach` and `shrink` run a check's command. | studies | no |
 
+## New in 0.14.0
+
+Here the last column is about [the drill](promise-checks.md#0140). *By hand* means one try on real agents.
+
+| | promise | source | checked |
+| --- | --- | --- | --- |
+| P198 | A host is its disk. Hosts that swap addresses keep their racks, and join again by themselves. | cluster | yes |
+| P199 | No disk gets a rack from another. An empty disk has only the rack that its agent states, or that a user names for it afterwards. | promises, cluster | yes |
+| P200 | In a run with racks, a host with no sure rack counts as no second rack, and the run warns of it. | promises, cluster | by hand |
+| P201 | Two sources that disagree about a rack are refused. A line of a cluster file that is not heeded is warned of. | cluster | by hand |
+| P202 | A copy of a host's disk is refused while the original answers. | cluster | by hand |
+| P203 | What `collect` and `attach` call saved outlasts any one host. If only one host can prove it, `copies` is 1. | promises, commits | part: `collect` without each host or rack gets what `attach` has called saved |
+| P204 | `resume` does not go on from one of two hosts that has restarted, unless the results folder agrees with its disk. | promises, when-hosts-fail | no |
+| P205 | `passed` needs each reporter to have run once to its exit, or to have printed its `done` line in its last life. Every server must have started, and not be left failed. Otherwise the verdict is `inconclusive`, with status 1. | promises, checks | part: `done` through kills and hosts' faults; no run that was cut short passes |
+| P206 | `shrink` and `--stop-on-failure` never take an inconclusive run for a failure, and a study never takes another's run for its own. | checks, studies | no |
+| P207 | Each disk of a guest has its own journal, so a sync on one saves nothing on another. | disks | yes, in both kinds |
+| P208 | A raw device keeps a write through a kill just if it was flushed, even with `O_DIRECT`. | disks | part: not `crash: torn` |
+| P209 | An event that makes a disk worse either meets a request, or is counted in `missed_events`. | disks | no |
+| P210 | Requests in sequence merge, so a disk reaches its `bandwidth`. | disks | no |
+| P211 | `{at: ROUTER}` stands for just the guests at that router. | events | part: a `kill` of a named rack |
+| P212 | While a router is down, its guests reach nobody. No other packet is lost, and routes follow after `reconverge`. | events, packets | part: a router with no way round it |
+| P213 | A partition with `ports` drops just the packets between its sides that have one of those ports. | events, packets | yes, for TCP and UDP |
+| P214 | A guest's threads use at most its `quota` in each period. | cpu | no |
+| P215 | With a new `image`, all that the guest has written stays, and the rest is the new image's. After `disk: empty`, its disks are as before its first boot. | events | no |
+| P216 | `peak_memory_bytes` counts every process and VM of a host, and each shared page once. | results | no |
+
 ## What was weakened
+
+### In 0.14.0
+
+| promise | 0.13.0 | 0.14.0 |
+| --- | --- | --- |
+| A drained host stays out | Its machine stayed out even if it was wiped. | Its disk stays out. An empty disk at a lost host's address joins, whatever machine it is in. |
+| A wiped host comes back | It had its rack again. | It has no sure rack until its agent states one, or a user names one. |
+| One of two hosts can `resume` | It always could. | If it has restarted, it needs a results folder that agrees with it, or `--as-new-run`. |
 
 ### In 0.9.0
 
