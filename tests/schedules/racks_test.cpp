@@ -292,6 +292,18 @@ TEST(Racks, TwoHostsThatAnswerLateAtEachOthersAddressesKeepTheirOwn) {
   });
 }
 
+TEST(Racks, OneOfTwoThatHaveSwappedAddressesJoinsThoughItMissesTheTakeover) {
+  for_each_seed(5, [](uint64_t seed) {
+    Schedule schedule(5, 5);
+    put_in_racks(schedule, "ababa");
+    detach(schedule);
+    await_saving(schedule, 5);
+    const HostId late = seed % 5;
+    swap_addresses(schedule, late, (late + 1) % 5, {late});
+    EXPECT_EQ(racks_in_ledger(schedule), "ababa");
+  });
+}
+
 TEST(Racks, AFileFromBeforeASwapIsRefusedIfNamedAndElseNotHeeded) {
   for_each_seed(3, [](uint64_t seed) {
     Schedule schedule(5, 5);

@@ -92,6 +92,19 @@ bool is_any_displaced(const std::vector<Contact>& contacts, const std::vector<Ho
   });
 }
 
+// Where to call a host whose address another has taken: at the one that this move, or a chain of moves, has left free.
+// Empty if there is none, or if that is a drained host's.
+HostAddress vacated_for(HostAddress taken, const std::vector<ListedHost>& before, const std::vector<ListedHost>& now) {
+  for (size_t moves = 0; moves <= now.size() && !taken.host.empty(); ++moves) {
+    const HostId mover = std::ranges::find(now, taken, &ListedHost::address) - now.begin();
+    if (mover == now.size()) {
+      return taken;
+    }
+    taken = mover < before.size() && !before[mover].is_barred() ? before[mover].address : HostAddress{};
+  }
+  return {};
+}
+
 }  // namespace
 
 Site::Site(const fs::path& cluster_file, const fs::path& results, uint32_t local_hosts, std::string run)
@@ -402,8 +415,9 @@ std::vector<Contact> Site::survey_to_resume(Lineup lineup) {
     for (HostId number = 0; number < chartered.size(); ++number) {
       const bool is_free = number >= contacts.size() || list_.hosts[number].address.host.empty();
       if (ListedHost host = chartered[number]; is_free && (host.is_barred() || lineup == Lineup::kOfLedger)) {
-        if (std::ranges::count(list_.hosts, host.address, &ListedHost::address) > 0 ||
-            (lineup != Lineup::kOfLedger && !host.was_added)) {
+        if (std::ranges::count(list_.hosts, host.address, &ListedHost::address) > 0) {
+          host.address = host.is_barred() ? HostAddress{} : vacated_for(host.address, chartered, list_.hosts);
+        } else if (lineup != Lineup::kOfLedger && !host.was_added) {
           host.address = {};
         }
         contacts.resize(std::max<size_t>(contacts.size(), number + 1));
