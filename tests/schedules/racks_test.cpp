@@ -301,6 +301,9 @@ TEST(Racks, OneOfTwoThatHaveSwappedAddressesJoinsThoughItMissesTheTakeover) {
     const HostId late = seed % 5;
     swap_addresses(schedule, late, (late + 1) % 5, {late});
     EXPECT_EQ(racks_in_ledger(schedule), "ababa");
+    const Command& attached = attach(schedule);
+    schedule.run_for(2s);
+    EXPECT_THAT(attached.summary.warnings, testing::Each(testing::Not(testing::EndsWith("is left out: "))));
   });
 }
 
