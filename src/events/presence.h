@@ -27,15 +27,27 @@ class Presence {
   [[nodiscard]] std::optional<Topic> topic_of(GuestId guest, uint32_t change) const;
   [[nodiscard]] Topic end_of_topics() const { return first_topic_ + scenario::kMaxChangesOfServices; }
 
+  // The topics that tell when a waiting service starts. `is_listed` needs their news too.
+  [[nodiscard]] std::span<const Topic> awaited_by(GuestId guest) const;
+
   [[nodiscard]] bool has_services() const { return services_ > 0; }
   // Any other kind of guest always is.
   [[nodiscard]] bool is_listed(GuestId guest, Instant at, std::span<const Sighting> news) const;
 
  private:
+  struct Release {
+    std::vector<Topic> signs;
+    Duration delay;
+  };
   struct Service {
     uint32_t number;
     bool is_listed_at_first;
+    std::optional<Release> release;  // If that is all that its start waits for.
   };
+
+  static std::optional<Release> release_of(const scenario::Guest& guest, const scenario::Scenario& scenario);
+  // All know of a release as it comes, so it stands in for the news of the start until that has spread.
+  [[nodiscard]] bool is_just_released(const Service& service, Instant at, std::span<const Sighting> news) const;
 
   Topic first_topic_;
   std::vector<std::optional<Service>> by_guest_;

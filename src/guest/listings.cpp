@@ -34,6 +34,9 @@ void prepare() {
 
 void hear(const events::Decisions::NewsReader& read) {
   for (GuestId guest = 0; guest < changes_heard.size(); ++guest) {
+    for (const events::Topic sign : world().presence().awaited_by(guest)) {
+      copied_news[sign] = read(sign);
+    }
     while (const auto topic = world().presence().topic_of(guest, changes_heard[guest])) {
       const events::Sighting news = read(*topic);
       if (news == events::Sighting{}) {

@@ -105,3 +105,19 @@ def test_the_others_hear_after_100_ms_that_a_service_has_stopped(simclock, vm_ke
     runs = [simclock.run(scenario, images="images", cores=cores) for cores in (1, 2)]
     assert 0.45 < float(simclock("logs", runs[0].dir).stdout.split()[0]) < 0.48
     assert runs[0].digest == runs[1].digest
+
+
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_services_that_wait_for_the_same_one_resolve_each_other_from_their_start(simclock, vm_kernel, kind):
+    add_image(simclock, "box")
+    look = "nc -w1 {0} 1 2>&1 </dev/null | grep -q 'bad address' && echo no || echo yes"
+    watch = f"for try in $(seq 40); do {look}; sleep 0.004; done | uniq; {look.format('late')}; sleep 1"
+    services = {
+        "db": service("sleep 2"),
+        "app": service(watch.format("proxy"), depends_on=["db"]),
+        "proxy": service(watch.format("app"), depends_on=["db"]),
+        "late": service("true", depends_on={"db": COMPLETED}),
+    }
+    runs = [simclock.run(project(services, kind), images="images", **way) for way in ({"cores": 1}, {"hosts": 3})]
+    assert runs[0].stdout("app").split() == runs[0].stdout("proxy").split() == ["yes", "no"]
+    assert runs[0].digest == runs[1].digest
