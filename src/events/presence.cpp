@@ -6,7 +6,7 @@ namespace simclock::events {
 namespace {
 
 constexpr std::string_view kPresenceNote = "comes or goes ";
-// A released program starts well within this time.
+// A program that is free to start does so well within this time.
 constexpr Duration kTimeToStart = 1ms;
 
 bool starts_when_free(const scenario::Guest& guest) {
@@ -16,15 +16,28 @@ bool starts_when_free(const scenario::Guest& guest) {
   });
 }
 
+std::vector<Instant> returns_of(const scenario::Guest& guest) {
+  using Kind = scenario::GuestEvent::Kind;
+  std::vector<Instant> returns;
+  for (const scenario::GuestEvent& event : guest.events) {
+    if ((event.kind == Kind::kStart || event.kind == Kind::kRecover) && !event.cued &&
+        event.pick == scenario::kNoPick) {
+      returns.push_back(event.at);
+    }
+  }
+  std::ranges::sort(returns);
+  return returns;
+}
+
 }  // namespace
 
 // Runs that go on from one saved state may have more or fewer picks, and must still agree on these topics.
 Presence::Presence(const scenario::Scenario& scenario)
     : first_topic_(scenario.signs.size() + scenario::kMaxPicks), time_to_spread_(time_to_fall(scenario)) {
   for (const scenario::Guest& guest : scenario.guests) {
-    by_guest_.push_back(
-        guest.container ? std::optional(Service{services_++, is_listed_at_first(guest), release_of(guest, scenario)})
-                        : std::nullopt);
+    by_guest_.push_back(guest.container ? std::optional(Service{services_++, is_listed_at_first(guest),
+                                                                release_of(guest, scenario), returns_of(guest)})
+                                        : std::nullopt);
   }
 }
 
@@ -45,6 +58,11 @@ std::optional<Presence::Release> Presence::release_of(const scenario::Guest& gue
 std::span<const Topic> Presence::awaited_by(GuestId guest) const {
   const std::optional<Service>& service = by_guest_[guest];
   return service && service->release ? std::span(service->release->signs) : std::span<const Topic>{};
+}
+
+bool Presence::has_just_returned(const Service& service, Instant at) const {
+  const auto next = std::ranges::lower_bound(service.returns, at - time_to_spread_ - kTimeToStart);
+  return next != service.returns.end() && *next < at;
 }
 
 bool Presence::is_just_released(const Service& service, Instant at, std::span<const Sighting> news) const {
@@ -82,7 +100,7 @@ bool Presence::is_listed(GuestId guest, Instant at, std::span<const Sighting> ne
     ++changes;
   }
   return !service || service->is_listed_at_first == (changes % 2 == 0) ||
-         (changes == 0 && is_just_released(*service, at, news));
+         (changes == 0 ? is_just_released(*service, at, news) : has_just_returned(*service, at));
 }
 
 }  // namespace simclock::events

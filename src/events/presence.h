@@ -43,10 +43,13 @@ class Presence {
     uint32_t number;
     bool is_listed_at_first;
     std::optional<Release> release;  // If that is all that its start waits for.
+    std::vector<Instant> returns;    // When events at set times start it again, in order.
   };
 
   static std::optional<Release> release_of(const scenario::Guest& guest, const scenario::Scenario& scenario);
-  // All know of a release as it comes, so it stands in for the news of the start until that has spread.
+  // All know of a release or of such an event as it comes, so it stands in for the news of the start until that has
+  // spread. Otherwise services that start together could not resolve each other.
+  [[nodiscard]] bool has_just_returned(const Service& service, Instant at) const;
   [[nodiscard]] bool is_just_released(const Service& service, Instant at, std::span<const Sighting> news) const;
 
   Topic first_topic_;

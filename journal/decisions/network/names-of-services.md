@@ -21,8 +21,9 @@ The cost is a fixed number of topics: 1,000,000, whose untouched pages take no m
 A service that waits for nothing is known from the start. Otherwise no service could resolve another in the first 100 ms, which would be crueller than Docker, and would break files that work there.
 
 At first a service that waits got no such help, so of two that depended on one database, neither could resolve the other for 100 ms. But every host knows of a release at its very instant, since it comes
-100 ms after its signs. So the release now lists the service until the news of its start is due. Services that come back together after a `kill` or a `crash` still miss each other for 100 ms.
-That would need their first questions to be held until the news is in, in both kinds of guest.
+100 ms after its signs. So the release now lists the service until the news of its start is due. So does the end of a `kill` or a `crash` at a set time, or a cluster that came back whole would not find itself.
+If that event starts nothing, as for a service that had finished before its crash, the name resolves wrongly for 100 ms. Returns by `when`, by a pick or by a restart policy are still heard of late.
+To mend both, a question would have to be held until the news is in, in both kinds of guest.
 
 A VM's init asks the worker about each service as it answers. Orders at each change would have woken every VM, and moved its clock, for news that it may never need.
 Every VM of a Compose project now has the name server, so three lines of the kernel's patch let a program bind port 53 beside it.

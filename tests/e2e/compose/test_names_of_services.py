@@ -121,3 +121,14 @@ def test_services_that_wait_for_the_same_one_resolve_each_other_from_their_start
     runs = [simclock.run(project(services, kind), images="images", **way) for way in ({"cores": 1}, {"hosts": 3})]
     assert runs[0].stdout("app").split() == runs[0].stdout("proxy").split() == ["yes", "no"]
     assert runs[0].digest == runs[1].digest
+
+
+@pytest.mark.parametrize("fault", ["kill", "crash"])
+def test_services_that_come_back_together_resolve_each_other_at_once(simclock, fault):
+    add_image(simclock, "box")
+    look = "nc -w1 {0} 1 2>&1 </dev/null | grep -q 'bad address' && echo no || echo yes"
+    watch = f"for try in $(seq 40); do {look}; sleep 0.004; done | uniq; {look.format('gone')}; sleep 100"
+    services = {"one": service(watch.format("two")), "two": service(watch.format("one")), "gone": service("sleep 100")}
+    events = [{"at": "2s", fault: ["one", "two"], "for": "1s"}, {"at": "2s", fault: "gone", "for": "5s"}]
+    said = words_of(simclock, project(services, events=events))
+    assert said["one"] == said["two"] == ["yes", "yes", "yes", "no"]
