@@ -215,7 +215,9 @@ def irregular(options: Options) -> Figures:
         graph = Path(folder) / "irregular.gml"
         write_irregular_graph(graph, side=283, seed=1)
         anywhere = (f"guests.{group}.at=dc" for group in ("primary", "second", "third"))
-        network = setting(f"network.fabrics.dc={{file: {graph}}}", *anywhere, "vars.seconds=2")
+        network = setting(
+            f"network.fabrics.dc={{file: {graph}}}", *anywhere, "network.long_paths=true", "vars.seconds=2"
+        )
         with experiment("corvid/dc.yaml", [*network, *hosts(options, ONE_MACHINE)]) as results:
             return loaded_figures(results, until=LOADED_FROM + 2)
 

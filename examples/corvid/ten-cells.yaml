@@ -15,6 +15,7 @@ vars:
   redis: redis-server --save '' --repl-diskless-sync-delay 0 --protected-mode no
 
 network:
+  long_paths: true  # Half of the ring is 280 routers.
   link: {bandwidth: 100Gbps}
   routers:
     hub: {count: "{{cells * 8}}"}

@@ -8,8 +8,7 @@
 
 namespace simclock::network {
 
-// Linux's default. A packet that is sent with this or more never expires: its TTL stops at 1. A scenario's paths may
-// be of any length, and a process guest has no sysctl with which to match them.
+// Linux's default. Under `long_paths`, a packet that is sent with this or more never expires: its TTL stops at 1.
 inline constexpr uint8_t kLeastLastingTtl = 64;
 
 uint8_t ttl_of(ByteView packet);

@@ -23,11 +23,24 @@ LinkHistory::LinkHistory(const scenario::Scenario& scenario)
   for (const auto& change : scenario.network.changes) {
     changes_[change.link].push_back(change);
   }
+  bool shares_marks = false;  // As earlier releases did.
   for (const scenario::BackgroundLoad& load : scenario.network.background) {
-    BackgroundRates& steps = background_[load.port][{load.came_from, load.spaced_by}];
-    spacers_.insert(load.spaced_by);
+    BackgroundWay way{load.came_from};
+    way.insert(way.end(), load.spacers.begin(), load.spacers.end());
+    if (load.spaced_by != scenario::BackgroundLoad::kStartsHere) {
+      way.push_back(load.spaced_by);
+      shares_marks = true;
+    }
+    for (const PortId spacer : std::span(way).subspan(1)) {
+      marks_[spacer] = 0;
+    }
+    BackgroundRates& steps = background_[load.port][way];
     steps[load.from] += static_cast<int64_t>(load.rate.bits_per_second);
     steps[load.until] -= static_cast<int64_t>(load.rate.bits_per_second);
+  }
+  for (uint32_t index = 0; auto& [port, mark] : marks_) {
+    mark = index < 16 || shares_marks ? 1U << index % 16 : 0;
+    ++index;
   }
   for (auto& [port, inflows] : background_) {
     for (auto& [way, rates] : inflows) {
@@ -79,7 +92,7 @@ std::unique_ptr<LinkEvents> LinkHistory::events(PortId port, const events::Decis
 
 bool LinkHistory::hears_cues(PortId port) const {
   const auto comes_by_cued_link = [&](const auto& inflow) {
-    return is_cued(scenario_.network, inflow.first.first / 2) || is_cued(scenario_.network, inflow.first.second / 2);
+    return std::ranges::any_of(inflow.first, [&](PortId each) { return is_cued(scenario_.network, each / 2); });
   };
   const BackgroundInflows* inflows = background(port);
   return is_cued(scenario_.network, port / 2) ||

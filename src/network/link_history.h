@@ -2,7 +2,6 @@
 
 #include <map>
 #include <memory>
-#include <set>
 #include <span>
 #include <unordered_map>
 #include <vector>
@@ -14,8 +13,8 @@ namespace simclock::network {
 
 // Bits a second of link time, from each instant on.
 using BackgroundRates = std::map<Instant, int64_t>;
-// BackgroundLoad's `came_from` and `spaced_by`.
-using BackgroundWay = std::pair<PortId, PortId>;
+// BackgroundLoad's `came_from`, and then the earlier ports that space it, from the nearest to the farthest.
+using BackgroundWay = std::vector<PortId>;
 // Those at one port.
 using BackgroundInflows = std::map<BackgroundWay, BackgroundRates>;
 
@@ -32,9 +31,10 @@ class LinkHistory {
   // Null if it has none.
   [[nodiscard]] const BackgroundInflows* background(PortId port) const;
   // A bit, if the port spaces background traffic for a distant one, and otherwise 0. A packet gathers these, so that
-  // the distant port can tell that it has queued with that traffic already.
+  // the distant port can tell that it has queued with that traffic already. There are bits for 16 ports.
   [[nodiscard]] uint16_t mark_of_spacer(PortId port) const {
-    return spacers_.contains(port) ? 1U << (std::distance(spacers_.begin(), spacers_.find(port)) % 16) : 0;
+    const auto mark = marks_.find(port);
+    return mark == marks_.end() ? 0 : mark->second;
   }
   // Whether an event can reach packets that are in its queue.
   [[nodiscard]] bool has_events(PortId port) const { return first_event(port) != kNever; }
@@ -61,7 +61,7 @@ class LinkHistory {
   std::vector<const scenario::LinkSpec*> access_specs_;
   std::unordered_map<scenario::LinkId, std::vector<scenario::LinkChange>> changes_;
   std::unordered_map<PortId, BackgroundInflows> background_;
-  std::set<PortId> spacers_;
+  std::map<PortId, uint16_t> marks_;
   std::vector<bool> has_open_partition_;  // By guest.
   std::vector<Instant> first_access_events_;
 };

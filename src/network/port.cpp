@@ -40,10 +40,11 @@ Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, const
     queue.holding->holds_all_that_wait = queue.is_uplink && history.has_open_partition(id);
     queue.spec = &queue.holding->spec;
   }
-  // Its own chance, so that it is the same whether or not packets are held.
   if (background != nullptr) {
-    queue.background = std::make_unique<Background>(*background, scenario.network.mtu,
-                                                    Random(scenario.seed, name + " background"), history, decisions);
+    const size_t mtu = scenario.network.mtu;
+    queue.background = std::make_unique<Loaded>(
+        Loaded{std::make_unique<Background>(*background, mtu, Background::random_for(scenario, id), history, decisions),
+               mtu, history.mark_of_spacer(id)});
   }
 }
 
@@ -69,10 +70,11 @@ Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, const
 }
 
 void Port::draw_background(Instant until, const std::optional<Background::Newcomer>& newcomer) {
-  Background& background = *extras_->background;
-  background.draw_until(until, newcomer, busy_until_, spec(), [&](Instant comes) {
-    uint64_t backlog = 0;
-    join(comes, background.packet_size(), backlog);
+  Loaded& background = *extras_->background;
+  background.source->draw_until(until, newcomer, busy_until_, spec(), [&](Instant comes) {
+    if (uint64_t backlog = 0; join(comes, background.packet_size, backlog) == Fate::kDelivered) {
+      background.departs = busy_until_;
+    }
   });
 }
 
@@ -82,10 +84,10 @@ bool Port::must_hold_last(bool waits) const {
          holding.events->next_at() < busy_until_;
 }
 
-Port::Outcome Port::send_slowly(Instant now, MutableByteView packet, const Background::Newcomer& newcomer,
-                                Extras& queue) {
-  if (!is_plain() && queue.background) {
-    draw_background(now, newcomer);
+Port::Outcome Port::send_slowly(Instant now, MutableByteView packet, PortId came_from, Trail* trail, Extras& queue) {
+  const Loaded* background = is_plain() ? nullptr : queue.background.get();
+  if (background != nullptr) {
+    draw_background(now, Background::Newcomer{came_from, packet.size(), trail != nullptr ? *trail : Trail{}});
   }
   const Instant starts = std::max(now, busy_until_);
   uint64_t backlog = 0;
@@ -93,6 +95,11 @@ Port::Outcome Port::send_slowly(Instant now, MutableByteView packet, const Backg
     return {.fate = fate,
             .queued_bytes = fate == Fate::kQueueFull ? static_cast<uint32_t>(queue.waiting.bytes()) : 0,
             .left = now};
+  }
+  if (background != nullptr && trail != nullptr) {
+    trail->spacers |= background->mark;
+    const Instant last = std::clamp(background->departs, busy_until_ - Duration{Trail::kLongestLead}, busy_until_);
+    trail->lead = (busy_until_ - last).count();
   }
   if (spec().ecn && backlog >= spec().ecn->amount && !queue.is_uplink) {
     mark_congestion(packet);
@@ -241,7 +248,8 @@ PortState Port::save(PortId id) const {
   });
   state.random = is_plain() ? state.random : std::bit_cast<decltype(state.random)>(extras_->random);
   if (extras_->background) {
-    state.background = extras_->background->save();
+    state.background = dynamic_cast<const Background&>(*extras_->background->source).save();
+    state.background_departs = extras_->background->departs;
   }
   if (const Holding* holding = extras_->holding.get()) {
     state.reached = holding->reached;
@@ -263,7 +271,8 @@ void Port::restore(const PortState& state, const LinkHistory& history) {
     queue.waiting.add(starts, size);
   }
   if (queue.background && state.background) {
-    queue.background->restore(*state.background);
+    dynamic_cast<Background&>(*queue.background->source).restore(*state.background);
+    queue.background->departs = state.background_departs;
   }
   ensure(queue.holding || state.held.empty(), "a port holds packets for an event that it does not have");
   if (Holding* holding = queue.holding.get()) {

@@ -28,10 +28,12 @@ struct PortState {
   std::vector<std::pair<Instant, uint32_t>> waiting;
   std::array<uint8_t, sizeof(Random)> random{};
   std::optional<Background::State> background;
+  Instant background_departs = Instant::min();
   Instant reached = Instant::min();
   std::vector<HeldPacket> held;
   std::optional<scenario::LinkSpec> begun_under;
-  SIMCLOCK_FIELDS(id, busy_until, last_arrival, waiting, random, background, reached, held, begun_under)
+  SIMCLOCK_FIELDS(id, busy_until, last_arrival, waiting, random, background, background_departs, reached, held,
+                  begun_under)
 };
 
 // One direction of a link: a drop-tail queue, a transmitter and the wire. docs/packets.md has the rules.
@@ -63,12 +65,13 @@ class Port {
   // Call it only once release(now) has nothing to give. Marks the packet if the queue is past its ECN threshold. The
   // port has no room to remember `history` and `id`, which are those that it was made with.
   // A guest limits and marks its own queue, and does not know if its link is down, so an uplink takes every packet.
+  // The trail, if it is given, is brought up to date.
   Outcome send(Instant now, MutableByteView packet, PortId came_from, const LinkHistory& history, PortId id,
-               uint16_t spacers = 0) {
+               Trail* trail = nullptr) {
     if (is_clear_at(now)) [[likely]] {
       return {.arrival = send_at_once(now, packet.size()), .left = now};
     }
-    return send_slowly(now, packet, {came_from, packet.size(), spacers}, extras(history, id));
+    return send_slowly(now, packet, came_from, trail, extras(history, id));
   }
   // The usual case of that, in which nothing can befall the packet. Gives its arrival.
   [[nodiscard]] bool is_clear_at(Instant now) const { return now >= busy_until_ && is_plain(); }
@@ -89,6 +92,11 @@ class Port {
     if (extras_ && extras_->holding) {
       extras_->holding->salts_delays = false;
     }
+  }
+
+  // To follow those of 0.13.0. It must have background traffic, and cannot be saved afterwards.
+  void draw_background_from(std::unique_ptr<BackgroundSource> source) {
+    extras_->background->source = std::move(source);
   }
 
   // 0 unless the port is plain.
@@ -114,6 +122,14 @@ class Port {
     std::optional<scenario::LinkSpec> begun_under;  // If the settings have changed since the first of them started.
   };
 
+  // Of a port with background traffic.
+  struct Loaded {
+    std::unique_ptr<BackgroundSource> source;
+    size_t packet_size = 0;
+    uint16_t mark = 0;
+    Instant departs = Instant::min();  // The last bit of the last of its packets.
+  };
+
   // Most ports never need any of this.
   struct Extras {
     const scenario::LinkSpec* spec = nullptr;
@@ -123,14 +139,14 @@ class Port {
     // A plain port reads none of the rest.
     Instant last_arrival;
     Random random;
-    std::unique_ptr<Background> background;
+    std::unique_ptr<Loaded> background;
   };
 
   // Always up and the same, with no loss, no jitter and no marking of an empty queue; and its figures fit here, so that
   // a packet which need not queue reads nothing else.
   [[nodiscard]] bool is_plain() const { return kilobits_a_second_ != 0; }
   [[nodiscard]] const scenario::LinkSpec& spec() const { return *extras_->spec; }
-  Outcome send_slowly(Instant now, MutableByteView packet, const Background::Newcomer& newcomer, Extras& queue);
+  Outcome send_slowly(Instant now, MutableByteView packet, PortId came_from, Trail* trail, Extras& queue);
   // Takes the packet in, unless it gives a fate. `backlog` is then what the ECN threshold counts of those ahead.
   Fate join(Instant now, size_t size, uint64_t& backlog);
   [[nodiscard]] bool must_hold_last(bool waits) const;

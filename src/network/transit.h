@@ -24,7 +24,7 @@ struct Transit {
   Instant sent;
   Duration waited{};      // In all queues so far. Once it is dropped, the time from `sent` to that.
   uint32_t turn = 0;      // Among those that its guest sent at that instant. With `source` and `sent`, this names it.
-  uint16_t spacers = 0;   // LinkHistory::mark_of_spacer of the ports that it has joined.
+  uint16_t spacers = 0;   // As in Trail.
   uint8_t ttl = 0;        // It is put in the bytes only on arrival, since a hop does not fetch them.
   uint8_t held_from = 0;  // If not 0, HeldBytes stand there for the rest of its bytes.
   PortId port = 0;
@@ -33,7 +33,11 @@ struct Transit {
   Rank destination = 0;
   uint32_t flow = 0;
   StateId link_state = kAllLinksUp;  // Whose routes the last router went by.
-  PortId dropped_at = 0;
+  // There is no room for both.
+  union {
+    PortId dropped_at = 0;
+    uint32_t lead;  // As in Trail, while it travels.
+  };
   uint16_t size : 15 = 0;
   uint16_t arrives_twice : 1 = 0;
   Fate fate = Fate::kDelivered;
@@ -44,6 +48,7 @@ struct Transit {
   [[nodiscard]] bool dropped() const { return fate != Fate::kDelivered; }
   void drop(Fate as, Instant when) {
     fate = as;
+    dropped_at = 0;
     waited = when - sent;
   }
   [[nodiscard]] Instant instant_of_drop() const { return sent + waited; }

@@ -29,12 +29,7 @@ using records::SavedRun;
 constexpr size_t kPortsInTable = 12;
 constexpr size_t kPortsInChart = 5;
 
-// `capacity` is in bits.
-double use_of(double capacity, uint64_t packets, uint64_t bytes) {
-  const auto bits = static_cast<double>(8 * (bytes + packets * kLinkOverheadBytes));
-  // A packet counts in the interval in which it starts, so the sum can pass what the link could send.
-  return std::min(bits / capacity, 1.0);
-}
+uint64_t bits_of(uint64_t packets, uint64_t bytes) { return 8 * (bytes + packets * kLinkOverheadBytes); }
 
 // A quiet port is sampled only when its bytes add up to 1% of what an interval can carry. A sample below this may
 // therefore have gathered ever since the port's last one, and is spread over that time.
@@ -51,8 +46,8 @@ class Samples {
  public:
   using Take = std::function<void(const Sample&)>;
 
-  static void for_each(const SavedRun& run, Take take) {
-    Samples samples(run, records::decisions_of(run), std::move(take));
+  static void for_each(const SavedRun& run, const std::vector<PortTotals>& replayed, Take take) {
+    Samples samples(run, replayed, records::decisions_of(run), std::move(take));
     records::for_each_port_sample_batch(run, {}, [&](int64_t interval, std::span<const records::PortSample> batch) {
       for (const records::PortSample& sample : batch) {
         samples.add(interval, sample);
@@ -62,12 +57,14 @@ class Samples {
   }
 
  private:
-  Samples(const SavedRun& run, const events::Decisions& decisions, Take take)
+  Samples(const SavedRun& run, const std::vector<PortTotals>& replayed, const events::Decisions& decisions, Take take)
       : ports_(run.scenario),
+        replayed_(replayed),
         take_(std::move(take)),
         sampled_until_(ports_.count()),
         background_(run.scenario, decisions),
-        limit_(run.manifest.limit()) {
+        limit_(run.manifest.limit()),
+        is_traced_(run.scenario.trace != scenario::TraceLevel::kOff) {
     const scenario::Network& network = run.scenario.network;
     for (const scenario::LinkChange& change : network::link_changes(network, decisions)) {
       for (const PortId port : {2 * change.link, 2 * change.link + 1}) {
@@ -97,13 +94,18 @@ class Samples {
     const Instant start = records::start_of(interval);
     const Instant end = start + records::kInterval;
     const Instant previous = std::min(start, std::exchange(sampled_until_[sample.port], end));
-    const auto use_since = [&](Instant from) {
-      return use_of(capacity(sample.port, from, end), sample.packets, sample.bytes);
+    // A packet counts in the interval in which it starts, so the sum can pass what the link could send.
+    const auto use_of = [&](uint64_t bits, Instant from, Instant until) {
+      return std::min(static_cast<double>(bits) / capacity(sample.port, from, until), 1.0);
     };
-    const bool has_gathered = use_since(start) < kUseOfASampleThatGathered;
+    const uint64_t bits = bits_of(sample.packets, sample.bytes);
+    const bool has_gathered = use_of(bits, start, end) < kUseOfASampleThatGathered;
     const Instant from = has_gathered ? previous : start;
     // What was in flight at the end took none of the run's time.
-    const double use = has_gathered || start < limit_ ? use_since(from) : 0;
+    const double use = is_traced_ && start < limit_ && limit_ < end
+                           ? use_of(bits - std::min(bits, replayed_[sample.port].bits_after_end), from, limit_)
+                       : has_gathered || start < limit_ ? use_of(bits, from, end)
+                                                        : 0;
     take_({sample.port, from, start, {sample.packets, sample.bytes, sample.drops, sample.peak_queue_bytes, use}});
     if (background_.ports().contains(sample.port)) {
       add_background(sample.port, start, start, use);
@@ -150,10 +152,12 @@ class Samples {
   }
 
   PortNumbering ports_;
+  const std::vector<PortTotals>& replayed_;
   Take take_;
   std::vector<Instant> sampled_until_;
   BackgroundUse background_;
   Instant limit_;
+  bool is_traced_;
   std::map<std::pair<PortId, Instant>, Bandwidth> bandwidths_;  // From each change on.
 };
 
@@ -172,18 +176,27 @@ std::vector<PortId> top_ports(const std::vector<PortTotals>& ports, Worth worth)
   return top;
 }
 
-// A queue's size does not tell them, since a link's bandwidth may change, and background traffic takes a part of it.
-std::vector<Duration> peak_waits(const SavedRun& run) {
-  std::vector<Duration> waits(PortNumbering(run.scenario).count());
+// A queue's size does not tell the waits, since a link's bandwidth may change, and background traffic takes a part of
+// it.
+std::vector<PortTotals> replayed_figures(const SavedRun& run) {
+  std::vector<PortTotals> ports(PortNumbering(run.scenario).count());
+  if (run.scenario.trace == scenario::TraceLevel::kOff) {
+    return ports;
+  }
+  const Instant limit = run.manifest.limit();
   records::for_each_journey(run, {}, [&](const records::Journey& journey) {
     for (const records::Journey::Hop& hop : journey.hops) {
-      waits[hop.port] = std::max(waits[hop.port], hop.queued);
+      ports[hop.port].peak_wait = std::max(ports[hop.port].peak_wait, hop.queued);
+      const Instant starts = hop.joined + hop.queued;
+      if (starts >= limit && records::interval_of(starts) == records::interval_of(limit) && hop.arrived != kNever) {
+        ports[hop.port].bits_after_end += bits_of(1, journey.packet.size);
+      }
     }
   });
-  return waits;
+  return ports;
 }
 
-Json to_json(const SavedRun& run, PortId port, const PortTotals& totals, Duration peak_wait) {
+Json to_json(const SavedRun& run, PortId port, const PortTotals& totals) {
   const PortNumbering numbering(run.scenario);
   return {{"port", port},
           {"from", numbering.far_name(port ^ 1)},
@@ -193,7 +206,7 @@ Json to_json(const SavedRun& run, PortId port, const PortTotals& totals, Duratio
           {"bytes", totals.bytes},
           {"drops", totals.drops},
           {"peak_queue", totals.peak_queue_bytes},
-          {"peak_wait", in_seconds(peak_wait)},
+          {"peak_wait", in_seconds(totals.peak_wait)},
           {"peak_use", totals.peak_use}};
 }
 
@@ -208,8 +221,8 @@ void PortTotals::add(const PortTotals& other) {
 }
 
 std::vector<PortTotals> port_totals(const SavedRun& run) {
-  std::vector<PortTotals> ports(PortNumbering(run.scenario).count());
-  Samples::for_each(run, [&](const Sample& sample) { ports[sample.port].add(sample.totals); });
+  std::vector<PortTotals> ports = replayed_figures(run);
+  Samples::for_each(run, ports, [&](const Sample& sample) { ports[sample.port].add(sample.totals); });
   return ports;
 }
 
@@ -232,20 +245,19 @@ Json link_figures(const SavedRun& run, const std::vector<PortTotals>& ports) {
   Json json{{"bin", in_seconds(axis.width())},
             {"series", Json::object()},
             {"has_background", !run.scenario.network.background.empty()}};
-  const std::vector<Duration> waits = peak_waits(run);
   std::map<PortId, std::vector<PortTotals>> series;
   for (const auto& [name, top] : {std::pair{"busiest", top_ports(ports, &PortTotals::peak_use)},
                                   {"deepest", top_ports(ports, &PortTotals::peak_queue_bytes)},
                                   {"lossiest", top_ports(ports, &PortTotals::drops)}}) {
     json[name] = Json::array();
     for (const PortId port : top) {
-      json[name].push_back(to_json(run, port, ports[port], waits[port]));
+      json[name].push_back(to_json(run, port, ports[port]));
       if (json[name].size() <= kPortsInChart) {
         series.try_emplace(port, axis.size());
       }
     }
   }
-  Samples::for_each(run, [&](const Sample& sample) {
+  Samples::for_each(run, ports, [&](const Sample& sample) {
     if (const auto found = series.find(sample.port); found != series.end()) {
       const size_t last = axis.bin_of(sample.last_interval);
       for (size_t bin = axis.bin_of(sample.from); bin <= last; ++bin) {

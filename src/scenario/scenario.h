@@ -121,10 +121,13 @@ struct BackgroundLoad {
   Instant from;
   Instant until = kNever;
   Bandwidth rate;
-  uint32_t came_from = kStartsHere;  // The port before, unless `spaced_by` stands for several.
-  // An earlier port, whose spacing of the packets still holds.
+  uint32_t came_from = kStartsHere;  // The port before.
+  // Earlier ports, whose spacing of the packets may still hold, from the nearest to the farthest.
+  std::vector<uint32_t> spacers;
+  // Releases up to 0.13.0 had one at most, and left `came_from` out if several ports brought the traffic.
   uint32_t spaced_by = kStartsHere;
-  SIMCLOCK_FIELDS(port, from, until, rate, SinceFormat(7, came_from), SinceFormat(8, spaced_by))
+  SIMCLOCK_FIELDS(port, from, until, rate, SinceFormat(7, came_from), SinceFormat(8, spaced_by),
+                  SinceFormat(10, spacers))
 };
 
 struct Network {
@@ -140,6 +143,10 @@ struct Network {
   // the lesser latency, the greater bandwidth and the mean route cost, and is down if either is.
   std::map<uint32_t, std::pair<uint32_t, uint32_t>> directions;
   std::vector<BackgroundLoad> background;
+  // With this, a TTL of 64 or more stops at 1. That gains paths of any length, and no speed. It is off because real
+  // routers drop such packets; turn it on for a path of 64 routers or more. See
+  // journal/bugs/network/bug-the-usual-ttl-never-ran-out.md.
+  bool long_paths = false;
   uint32_t mtu = kEthernetMtu;
   // No guest acts on a packet sooner than this after its NIC has got it, whatever its CPU and its events. So nothing
   // that a packet causes leaves sooner. See journal/bugs/verdict/bug-answers-left-before-their-work.md.
@@ -155,7 +162,7 @@ struct Network {
   }
   SIMCLOCK_FIELDS(routers, specs, links, changes, partitions, reconverge, SinceFormat(3, directions),
                   SinceFormat(3, background), SinceFormat(5, cued_links), SinceFormat(5, mtu),
-                  SinceFormat(5, receive_delay), SinceFormat(9, container_networks))
+                  SinceFormat(5, receive_delay), SinceFormat(10, long_paths), SinceFormat(9, container_networks))
 };
 
 struct Expectation {

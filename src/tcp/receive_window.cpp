@@ -47,6 +47,9 @@ void ReceiveWindow::start(uint32_t offered, const Options& options, const Terms&
   const uint32_t half = (options.receive_buffer != 0 ? options.receive_buffer : buffer_size_) / 2;
   ramp_ = std::min(offered, std::max(half, 3U * segment_size_) - segment_size_);
   most_read_ = std::clamp(10U * segment_size_, 1U, std::max(ramp_, 1U));
+  // A peer puts no more than half of a window in a segment, and smaller segments cost more memory.
+  is_below_a_segment_ = offered > kDefaultSegmentSize && offered < segment_size_ && segment_size_ <= kUsualSize;
+  segment_size_ = is_below_a_segment_ ? offered / 2 : segment_size_;
   apply(options);
 }
 
@@ -81,7 +84,8 @@ void ReceiveWindow::make_room_for(uint64_t payload, const Options& options) {
     const uint64_t wanted = payload * kWholeShare / payload_share();
     buffer_size_ = std::max<uint64_t>(buffer_size_, std::min<uint64_t>(wanted, kMaxBuffer));
   }
-  capacity_ = std::max<uint32_t>(buffer_size_ * payload_share() / kWholeShare, buffer_size_ / 2);
+  capacity_ =
+      std::max<uint32_t>(buffer_size_ * payload_share() / kWholeShare, is_below_a_segment_ ? 0 : buffer_size_ / 2);
   limit_ = clamped(std::min(capacity_, uint32_t{UINT16_MAX} << scale_), options);
   ramp_ = std::min(ramp_, limit_);
 }
@@ -133,13 +137,21 @@ void ReceiveWindow::on_read(Instant now, uint32_t count, uint32_t unread, const 
   round_start_ = now;
 }
 
-uint32_t ReceiveWindow::available(Held held, uint32_t full_size) const {
+uint32_t ReceiveWindow::available(Held held, uint32_t full_size, uint32_t offered) const {
+  full_size = std::clamp(full_size, 1U, std::max(limit_, 1U));
   const uint32_t unit = 1U << scale_;
   const uint32_t free = is_filling(held) ? free_beside(held) & -unit : free_beside(held);
   if (is_filling(held) && (free < capacity_ / 16 || free < full_size)) {
     return 0;
   }
-  return (std::min(free, ramp_) + unit - 1) & -unit;
+  const uint32_t most = std::min(free, ramp_);
+  if (scale_ != 0) {
+    return (most + unit - 1) & -unit;
+  }
+  if (offered + full_size <= most || offered > most) {
+    return most - most % full_size;
+  }
+  return full_size == limit_ && most > offered + limit_ / 2 ? most : offered;
 }
 
 }  // namespace simclock::tcp

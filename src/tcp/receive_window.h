@@ -34,8 +34,9 @@ class ReceiveWindow {
   void time_window(Instant now, Sequence next, uint32_t offered);
   void on_read(Instant now, uint32_t count, uint32_t unread, const Options& options);
 
-  // What there is room for, in whole units of the scale. It stays zero until it is worth a segment.
-  [[nodiscard]] uint32_t available(Held held, uint32_t full_size) const;
+  // What there is room for, in whole units of the scale. It stays zero until it is worth a segment. With no scale
+  // it is whole segments, or stays at what was last `offered` if that is near.
+  [[nodiscard]] uint32_t available(Held held, uint32_t full_size, uint32_t offered) const;
   [[nodiscard]] bool is_filling(Held held) const { return free_beside(held) < limit_ / 2; }
   // Linux joins segments into records of up to this many bytes.
   [[nodiscard]] uint16_t largest_record() const;
@@ -64,6 +65,7 @@ class ReceiveWindow {
   uint32_t last_echo_ = 0;
   uint16_t segment_size_ = kDefaultSegmentSize;
   uint8_t scale_ = 0;
+  bool is_below_a_segment_ = false;  // The first window was.
 };
 
 }  // namespace simclock::tcp

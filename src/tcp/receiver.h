@@ -58,7 +58,9 @@ class Receiver {
   [[nodiscard]] const ReceiveWindow& window() const { return window_; }
 
  private:
-  [[nodiscard]] uint32_t available() const { return window_.available(held(), acks_.full_size()); }
+  [[nodiscard]] uint32_t available() const {
+    return window_.available(held(), acks_.full_size(), window_end_ - acknowledged_);
+  }
   [[nodiscard]] ReceiveWindow::Held held() const;
   [[nodiscard]] bool has_holes() const { return reassembly_ && reassembly_->has_holes(); }
   Reassembly& reassembly();

@@ -23,7 +23,9 @@ all of it, unless the parts' own links are slower together, or it is four times 
 **Failed tries and cost:** the first oracle sent one flow, which took only one of two parallel links. Such runs have new digests. A saved state does not serve a run whose later event makes a new link space the traffic,
 so that run begins at time 0. The old rule still holds past 16 spacing links in a network, or 64 kinds of traffic at a port. A link that a `when` slows is followed only where no earlier link is slower than the last one.
 
-## What is still open: small packets are too quick
+## What was left open: small packets were too quick
+
+[It is mended since](../../decisions/network/carrying-the-spacing.md).
 
 The drawn paths showed an older error the other way. Over ten equal hops at 40% load, a probe of 100 bytes takes 5.8 ms, and 9.9 ms beside a guest's traffic. A small packet gains on the full one ahead at each hop, and stays
 behind it once it has caught up. But each port draws afresh whether one is just ahead. The error is at most one full packet's time for each hop.

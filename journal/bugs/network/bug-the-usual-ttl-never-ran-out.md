@@ -6,9 +6,12 @@
 
 **Cause:** [it was left so on purpose](bug-routers-did-not-lower-a-ttl.md), for scenarios with such paths.
 
-**Fix:** none. It is still open.
+**Fix:** in 0.14.0 every TTL runs out, unless the scenario says `long_paths: true`. That is the try below, with two changes. The warning now comes from a packet that really ran out, so it cannot miss a detour.
+And the three scenarios of our own that need the key have it. A hop costs what it did, since the key is read only once a TTL is down to 1.
 
-**Test:** `test_the_usual_ttl_runs_out`, which is expected to fail.
+A default TTL that grows with the network's diameter was thought of. It needs no key, but a program could never meet a limit that it would meet in production, and 255 would still be too little.
+
+**Test:** `test_every_ttl_runs_out`.
 
 **Failed tries and cost:** cdf02b8b let every TTL run out, with a new key for scenarios that need longer paths, and 5efa269c warned of those. It was undone.
 Our own ten cells, the irregular benchmark and a test's 8,000 routers all lost their packets, and the warning missed a detour after a link went down. That was worse than the bug.

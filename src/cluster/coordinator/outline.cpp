@@ -282,7 +282,7 @@ class Outliner {
   void add_background() {
     std::set<uint64_t> inflows;
     for (const scenario::BackgroundLoad& load : scenario_.network.background) {
-      const uint64_t inflow = *inflows.insert(hash_of(load.port, load.came_from, load.spaced_by)).first;
+      const uint64_t inflow = *inflows.insert(hash_of(load.port, load.came_from, load.spacers)).first;
       happenings_.push_back({load.from, {}, hash_of(inflow, load.rate, true)});
       if (load.until != kNever) {
         happenings_.push_back({load.until, {}, hash_of(inflow, load.rate, false)});

@@ -21,10 +21,10 @@ constexpr uint32_t kHeadBytes = sizeof(Transit) + kCacheLine;
 constexpr Duration kSoon = 200ns;
 
 // At the router that is about to send it by `port`.
-void lower_ttl(Transit& packet) {
+void lower_ttl(Transit& packet, const scenario::Scenario& scenario) {
   if (packet.ttl > 1) [[likely]] {
     --packet.ttl;
-  } else if (network::ttl_of(packet.bytes()) < network::kLeastLastingTtl) {
+  } else if (!scenario.network.long_paths || network::ttl_of(packet.bytes()) < network::kLeastLastingTtl) {
     packet.drop(Fate::kTtlExpired, packet.at);
     packet.dropped_at = packet.port;
   }
@@ -155,9 +155,11 @@ void Forwarder::set_off() {
 network::Port::Outcome Forwarder::send_slowly(uint32_t local, OwnedTransit& packet) {
   network::Port& port = ports_[local].port;
   ensure(!port.release(packet->at, end_), "a port held a packet for too long");
+  network::Trail trail{packet->spacers, packet->lead};
   const network::Port::Outcome outcome =
-      port.send(packet->at, packet->bytes(), packet->came_from, history_, ports_[local].id, packet->spacers);
-  packet->spacers |= history_.mark_of_spacer(ports_[local].id);
+      port.send(packet->at, packet->bytes(), packet->came_from, history_, ports_[local].id, &trail);
+  packet->spacers = trail.spacers;
+  packet->lead = trail.lead;
   foreseen_until_ = std::max(foreseen_until_, packet->at);
   if (outcome.is_held()) [[unlikely]] {
     touch(ports_[local]);
@@ -410,7 +412,7 @@ void Forwarder::travel(const Event& event, Instant until) {
   Transit& packet = *owned;
   if (!packet.dropped()) [[likely]] {
     foreseen_until_ = std::max(foreseen_until_, packet.at);
-    lower_ttl(packet);
+    lower_ttl(packet, scenario_);
   }
   if (packet.dropped()) [[unlikely]] {
     packet.at += history_.least_delay(packet.port);

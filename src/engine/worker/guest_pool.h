@@ -41,7 +41,8 @@ struct GuestStatus {
   std::vector<Instant> kept;   // When each packet that its NIC keeps, or is about to, is due.
   uint32_t kept_recorded = 0;  // How many of them the records have been told of.
   events::WatchedOutput watched;
-  SIMCLOCK_FIELDS(guest, sends, settled, failed, failure, reception, kept, kept_recorded, watched)
+  bool has_missed_by_ttl = false;  // A packet for it has run out of TTL.
+  SIMCLOCK_FIELDS(guest, sends, settled, failed, failure, reception, kept, kept_recorded, watched, has_missed_by_ttl)
 };
 
 News news_from(std::span<const GuestStatus> statuses);

@@ -57,6 +57,7 @@ class Replay {
         lacks_turns_(version < kVersionWithTurns),
         settles_at_once_(version < kVersionWithHeldPackets),
         draws_delays_from_seed_(version < kVersionWithTimedDrops),
+        has_earlier_background_(version < kVersionWithDisks),
         filter_(filter),
         take_(std::move(take)),
         decisions_(decisions_of(run)),
@@ -127,7 +128,7 @@ class Replay {
     Followed* followed;
     std::optional<PortId> expires_at;
     Fate expires_as = Fate::kTtlExpired;
-    uint16_t spacers = 0;
+    network::Trail trail;
     std::optional<network::PacketPorts> ports;
 
     // As network::Transit::tie_order.
@@ -141,6 +142,11 @@ class Replay {
       ports_[id].emplace(scenario_, history_, decisions_, id);
       if (draws_delays_from_seed_) {
         ports_[id]->draw_delays_from_seed();
+      }
+      if (const network::BackgroundInflows* inflows = history_.background(id);
+          inflows != nullptr && has_earlier_background_) {
+        ports_[id]->draw_background_from(std::make_unique<earlier::Background>(
+            *inflows, scenario_.network.mtu, network::Background::random_for(scenario_, id), history_, decisions_));
       }
     }
     return *ports_[id];
@@ -194,8 +200,7 @@ class Replay {
     }
     release(id, packet.at);
     const network::Port::Outcome outcome =
-        port(id).send(packet.at, std::span(blank_).first(packet.size), packet.came_from, history_, id, packet.spacers);
-    packet.spacers |= history_.mark_of_spacer(id);
+        port(id).send(packet.at, std::span(blank_).first(packet.size), packet.came_from, history_, id, &packet.trail);
     if (outcome.is_held()) {
       held_[id].push_back(packet);
       alarms_.emplace(port(id).next_release(), id);
@@ -261,6 +266,7 @@ class Replay {
   bool lacks_turns_;      // 0.3.0 or an earlier release made the run.
   bool settles_at_once_;  // 0.9.0 or an earlier one did, which fixed a packet's routes and partitions as it was sent.
   bool draws_delays_from_seed_;
+  bool has_earlier_background_;  // 0.13.0 or an earlier one did.
   const Filter& filter_;
   std::function<void(const Journey&)> take_;
   events::Decisions decisions_;

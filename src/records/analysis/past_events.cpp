@@ -133,6 +133,9 @@ std::string describe_further_settings(const scenario::LinkSpec& spec, const scen
   if (spec.queue != first.queue) {
     parts.push_back("queue " + size_of(spec.queue));
   }
+  if (spec.ecn != first.ecn) {
+    parts.push_back("ecn " + (spec.ecn ? size_of(*spec.ecn) : "off"));
+  }
   return fmt::format("{}", fmt::join(parts, ", "));
 }
 

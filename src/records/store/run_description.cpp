@@ -65,6 +65,9 @@ Json to_json(const LinkSpec& spec) {
             {"loss", spec.loss},
             {spec.queue.in_packets ? "queue_packets" : "queue_bytes", spec.queue.amount},
             {"down", spec.down}};
+  if (spec.ecn) {
+    json[spec.ecn->in_packets ? "ecn_packets" : "ecn_bytes"] = spec.ecn->amount;
+  }
   if (spec.route_penalty != 0ns) {
     json["route_penalty_ns"] = spec.route_penalty.count();
   }
@@ -81,6 +84,12 @@ Duration route_penalty_from(const Json& link) {
   return duration_from(link.at("latency_ns").get<uint64_t>() + penalty) - duration_from(link.at("latency_ns"));
 }
 
+std::optional<scenario::QueueSize> ecn_from(const Json& link) {
+  const bool in_packets = link.contains("ecn_packets");
+  const auto amount = link.find(in_packets ? "ecn_packets" : "ecn_bytes");
+  return amount == link.end() ? std::nullopt : std::optional(scenario::QueueSize{*amount, in_packets});
+}
+
 LinkSpec spec_from(const Json& json) {
   const bool in_packets = json.contains("queue_packets");
   require(json.at("bits_per_second") > 0, "a link has no bandwidth");
@@ -89,6 +98,7 @@ LinkSpec spec_from(const Json& json) {
           .jitter = duration_from(json.at("jitter_ns")),
           .loss = json.at("loss"),
           .queue = {json.at(in_packets ? "queue_packets" : "queue_bytes"), in_packets},
+          .ecn = ecn_from(json),
           .down = json.at("down"),
           .route_penalty = route_penalty_from(json),
           .reorder = json.value("reorder", 0.0),
@@ -296,6 +306,9 @@ Json network_json(const Network& network) {
     if (load.came_from != scenario::BackgroundLoad::kStartsHere) {
       json["background"].back()["came_from"] = load.came_from;
     }
+    if (!load.spacers.empty()) {
+      json["background"].back()["spacers"] = load.spacers;
+    }
     if (load.spaced_by != scenario::BackgroundLoad::kStartsHere) {
       json["background"].back()["spaced_by"] = load.spaced_by;
     }
@@ -326,6 +339,9 @@ Network network_from(const Json& json, const Scenario& run) {
                                   instant_from(load.at("from_ns")),
                                   instant_from(load.at("until_ns")),
                                   {load.at("bits_per_second")}});
+    if (load.contains("spacers")) {
+      network.background.back().spacers = indexes_from(load.at("spacers"), json.at("links").size() / 3 * 2);
+    }
     if (load.contains("spaced_by")) {
       network.background.back().spaced_by = index_from(load.at("spaced_by"), json.at("links").size() / 3 * 2);
     }

@@ -19,15 +19,14 @@ using Step = BackgroundFlow::Step;
 // Bits a second, or shares of them, by port.
 using ByPort = std::map<uint32_t, double>;
 // With the time that a change of the rate takes to get there.
-using ByApproach = std::map<std::pair<const Spacing::Inflows*, Duration>, int64_t>;
+using ByApproach = std::map<std::pair<const Approach*, Duration>, int64_t>;
 using RateChanges = std::map<Instant, int64_t>;
 
 constexpr uint32_t kNone = BackgroundLoad::kStartsHere;
 
 class Spreader {
  public:
-  explicit Spreader(Network& network)
-      : network_(network), speeds_(network), spacing_(speeds_), at_router_(network.routers.size()) {}
+  explicit Spreader(Network& network) : network_(network), speeds_(network), at_router_(network.routers.size()) {}
 
   // The ports that may ever pass on less than they are offered, to a further link.
   std::set<uint32_t> find_narrow_ports(std::span<const BackgroundFlow> flows) {
@@ -57,13 +56,21 @@ class Spreader {
     return narrow;
   }
 
-  void find_spacing(std::span<const BackgroundFlow> flows) {
+  void find_crowded_ports(std::span<const BackgroundFlow> flows) {
+    constexpr size_t kMostApproaches = 64;
+    std::map<uint32_t, std::set<Approach>> by_port;
     for (const BackgroundFlow& flow : flows) {
       for_each_approach(flow, {}, [&](Approach approach, Duration /*delay*/, int64_t /*rate*/) {
-        spacing_.add(std::move(approach));
+        if (std::set<Approach>& known = by_port[approach.port]; known.size() <= kMostApproaches) {
+          known.insert(std::move(approach));
+        }
       });
     }
-    spacing_.decide();
+    for (const auto& [port, approaches] : by_port) {
+      if (approaches.size() > kMostApproaches) {
+        crowded_ports_.insert(port);
+      }
+    }
     steps_ = 0;
   }
 
@@ -107,13 +114,13 @@ class Spreader {
 
   // The loads up to an instant come out the same whatever events follow it, as runs from a saved state need.
   void finish() {
-    for (const auto& [inflow, changes] : changes_by_inflow()) {
+    for (const auto& [approach, changes] : changes_) {
       int64_t rate = 0;
       for (auto each = changes.begin(); each != changes.end(); ++each) {
         rate += each->second;
         const Instant until = std::next(each) == changes.end() ? kNever : std::next(each)->first;
         network_.background.push_back(
-            {inflow[0], each->first, until, {static_cast<uint64_t>(rate)}, inflow[1], inflow[2]});
+            {approach.port, each->first, until, {static_cast<uint64_t>(rate)}, approach.came_from, approach.spacers});
       }
     }
   }
@@ -173,8 +180,11 @@ class Spreader {
   }
 
   void trace(const BackgroundFlow& flow, const ByPort& through, ByApproach& rates) {
-    for_each_approach(flow, through, [&](const Approach& approach, Duration delay, int64_t rate) {
-      rates[{&spacing_.inflows_of(approach), delay}] += rate;
+    for_each_approach(flow, through, [&](Approach approach, Duration delay, int64_t rate) {
+      if (crowded_ports_.contains(approach.port)) {
+        approach.spacers.clear();
+      }
+      rates[{&changes_.try_emplace(std::move(approach)).first->first, delay}] += rate;
     });
     check_background_size(std::ssize(rates));
   }
@@ -209,9 +219,9 @@ class Spreader {
 
   void change(Instant at, const ByApproach& rates, int sign) {
     for (const auto& [where, rate] : at == kNever ? ByApproach{} : rates) {
-      const auto& [inflows, delay] = where;
+      const auto& [approach, delay] = where;
       // What flows from the start has always flowed.
-      add_change(changes_[inflows], at == kStart ? at : at + delay, sign * rate);
+      add_change(changes_.at(*approach), at == kStart ? at : at + delay, sign * rate);
     }
   }
 
@@ -223,32 +233,12 @@ class Spreader {
     check_background_size(loads_ += std::ssize(changes));
   }
 
-  std::map<Spacing::Inflow, RateChanges> changes_by_inflow() {
-    std::map<Spacing::Inflow, RateChanges> by_inflow;
-    loads_ = 0;
-    for (const auto& [inflows, changes] : changes_) {
-      int64_t rate = 0;
-      auto next = changes.begin();
-      for (auto each = inflows->begin(); each != inflows->end(); ++each) {
-        const Instant until = std::next(each) == inflows->end() ? kNever : std::next(each)->first;
-        RateChanges& its = by_inflow[each->second];
-        add_change(its, each->first, rate);
-        for (; next != changes.end() && next->first < until; ++next) {
-          add_change(its, next->first, next->second);
-          rate += next->second;
-        }
-        add_change(its, until, until == kNever ? 0 : -rate);
-      }
-    }
-    return by_inflow;
-  }
-
   Network& network_;
   PortSpeeds speeds_;
-  Spacing spacing_;
-  std::vector<double> at_router_;  // Of one flow.
+  std::set<uint32_t> crowded_ports_;  // So many streams mingle there that only the last link spaces them.
+  std::vector<double> at_router_;     // Of one flow.
   std::map<LinkId, uint32_t> changed_specs_;
-  std::map<const Spacing::Inflows*, RateChanges> changes_;
+  std::map<Approach, RateChanges> changes_;
   int64_t loads_ = 0;
   size_t steps_ = 0;
 };
@@ -257,7 +247,7 @@ class Spreader {
 
 void add_background_loads(std::span<const BackgroundFlow> flows, Network& network) {
   Spreader spreader(network);
-  spreader.find_spacing(flows);
+  spreader.find_crowded_ports(flows);
   const std::set<uint32_t> narrow = spreader.find_narrow_ports(flows);
   for (const LinkId link : network.cued_links.links) {
     if (narrow.contains(2 * link) || narrow.contains(2 * link + 1)) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <map>
 #include <set>
 #include <vector>
@@ -14,12 +13,9 @@ class PortSpeeds {
  public:
   explicit PortSpeeds(const Network& network);
 
-  // With no port, there is no limit.
-  [[nodiscard]] uint64_t at(Instant instant, uint32_t port) const;
-  // Of those that an event with a `when` may give it.
-  [[nodiscard]] uint64_t least_cued(uint32_t port) const;
+  // At the start. With no port, there is no limit.
+  [[nodiscard]] uint64_t first_of(uint32_t port) const;
   [[nodiscard]] bool is_never_faster(uint32_t port, uint32_t other) const;
-  void add_instants_of_changes(uint32_t port, std::set<Instant>& instants) const;
 
  private:
   struct Changes {
@@ -31,7 +27,7 @@ class PortSpeeds {
     bool operator==(const Changes&) const = default;
   };
 
-  [[nodiscard]] uint64_t first_of(uint32_t port) const;
+  [[nodiscard]] uint64_t at(Instant instant, uint32_t port) const;
 
   const Network& network_;
   std::map<uint32_t, Changes> changes_;
@@ -41,7 +37,7 @@ class PortSpeeds {
 struct Approach {
   uint32_t port = 0;
   uint32_t came_from = BackgroundLoad::kStartsHere;
-  std::vector<uint32_t> crossed;  // Ports that all of it has crossed, and that may be the slowest. The nearest is last.
+  std::vector<uint32_t> spacers;  // As in BackgroundLoad.
 
   auto operator<=>(const Approach&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
 };
@@ -66,41 +62,13 @@ class Ways {
   struct Passage {
     uint32_t common_before = BackgroundLoad::kStartsHere;
     uint32_t depth = 0;
-    std::vector<uint32_t> crossed;
+    std::vector<uint32_t> crossed;  // Those that may be slower than all after them. The port itself is last.
   };
 
   const Network& network_;
   const PortSpeeds& speeds_;
   std::map<RouterId, Router> routers_;
   std::map<uint32_t, Passage> passages_;
-};
-
-// Packets that one link has spaced stay so over faster links, and over parallel ones. This finds that link for the
-// traffic of each approach at each time. What it has spaced together is one inflow, or each part would have the link to
-// itself.
-class Spacing {
- public:
-  // BackgroundLoad's `port`, `came_from` and `spaced_by`.
-  using Inflow = std::array<uint32_t, 3>;
-  // Each from its instant on. The first is at the start.
-  using Inflows = std::map<Instant, Inflow>;
-
-  explicit Spacing(const PortSpeeds& speeds) : speeds_(speeds) {}
-
-  // Add all, then decide, then ask.
-  void add(Approach approach);
-  void decide();
-  [[nodiscard]] const Inflows& inflows_of(const Approach& approach);
-
- private:
-  using Approaches = std::map<Approach, Inflows>;
-
-  void decide(Instant instant, Approaches& approaches);
-
-  const PortSpeeds& speeds_;
-  std::map<uint32_t, Approaches> by_port_;
-  std::set<uint32_t> crowded_ports_;  // So many streams mingle there that only the last link spaces them.
-  std::set<uint32_t> spacers_;
 };
 
 }  // namespace simclock::scenario

@@ -159,7 +159,9 @@ std::pair<std::string, std::string> read_link_ends(const Field& ends) {
 
 LinkPatch read_network(const Field& network, const std::filesystem::path& scenario_file, Topology& topology,
                        std::vector<std::string>& warnings) {
-  network.allow_keys({"link", "routers", "fabrics", "links", "reconverge", "background", "mtu", "receive_delay"});
+  network.allow_keys(
+      {"link", "routers", "fabrics", "links", "reconverge", "background", "mtu", "receive_delay", "long_paths"});
+  topology.network().long_paths = network.boolean_or("long_paths", false);
   topology.network().mtu = network.integer_or("mtu", kEthernetMtu, kLeastMtu, kLargestMtu);
   network.read("receive_delay", topology.network().receive_delay, parse_receive_delay);
   network.read("reconverge", topology.network().reconverge, parse_duration);

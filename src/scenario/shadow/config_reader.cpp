@@ -229,6 +229,7 @@ class ConfigReader {
     field.blame([&] { surroundings.add_named_in_files(); });
     surroundings.fill_tmp(scenario_.guests);
     guest_list.check_connected(topology);
+    scenario_.network.long_paths = true;  // Shadow's graph lowers no TTL.
   }
 
   [[nodiscard]] std::optional<std::string> read_template_folder(const Field& general) const {

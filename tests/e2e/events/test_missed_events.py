@@ -5,7 +5,6 @@ import csv
 import pytest
 
 from support.eventful import KINDS, happened, python, shell
-from support.open_bugs import on_the_way, open_bug
 
 IDLE = {"run": "sleep 99", "expect": "running"}
 NOBODY = {"last_printed": "never", "among": "a"}
@@ -89,11 +88,9 @@ def test_a_links_line_gives_the_further_settings_that_have_changed(simclock):
     assert fault == end + " (jitter 50 ms, queue 2 packets)"
 
 
-@open_bug("the records do not keep a link's `ecn`")
 def test_a_links_line_gives_a_changed_ecn(simclock):
-    with on_the_way():
-        fault, end = lines_of_a_links_fault(simclock, {"ecn": "9KB"})
-    assert fault != end
+    fault, end = lines_of_a_links_fault(simclock, {"ecn": "9KB"})
+    assert fault == end + " (ecn 9000 bytes)"
 
 
 def test_each_event_past_the_end_or_behind_an_unmet_when_counts_once(simclock):

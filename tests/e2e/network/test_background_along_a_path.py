@@ -1,10 +1,10 @@
 """Background traffic over several links, against arithmetic and against the same load from a guest."""
 
+import random
 import statistics
 
 import pytest
 
-from support.open_bugs import on_the_way, open_bug
 from support.python_guests import python
 
 SEND = """
@@ -46,15 +46,12 @@ def test_packets_wait_as_they_do_beside_a_guests_traffic(simclock, load, rate, s
     assert max(drawn) < (51 + 10) * 1.2304
 
 
-@open_bug(
-    "each port draws afresh whether a full packet is just ahead, though a small one stays behind it once it has caught up"
-)
-def test_small_packets_catch_up_with_the_traffic_on_a_long_path(simclock):
-    with on_the_way():
-        probe = sender(1e5, 100)
-        runs = simclock.start(path(4e6, probe=probe)), simclock.start(path(0, probe=probe, load=sender(4e6)))
-        drawn, real = (statistics.mean(milliseconds_of_probes(run.wait())) for run in runs)
-    assert drawn == pytest.approx(real, rel=0.1)
+@pytest.mark.parametrize("rate, error", [(1e5, 0.1), (1e6, 0.15)], ids=["sparse", "dense"])
+def test_small_packets_catch_up_with_the_traffic_on_a_long_path(simclock, rate, error):
+    probe = sender(rate, 100)
+    runs = simclock.start(path(4e6, probe=probe)), simclock.start(path(0, probe=probe, load=sender(4e6)))
+    drawn, real = (statistics.mean(milliseconds_of_probes(run.wait())) for run in runs)
+    assert drawn == pytest.approx(real, rel=error)
 
 
 def beside_background_and_beside_a_guest(simclock, middle, probe):
@@ -126,6 +123,8 @@ SPACED = {
     "parallel links": (PARALLEL, {"a": 8}),
     "parallel links that are slowed": (PARALLEL, {"a": 6}, [slowing("xn", 4), slowing("yn", 4)]),
     "two slow links that join a fast one": ({"am": 5, "pm": 5, "mn": 100, "nb": 10}, {"a": 3.5, "p": 4.9}),
+    "a trickle that joins": ({"am": 10, "mn": 35, "nb": 10}, {"a": 9, "m": 0.01}),
+    "cross traffic on one of two parallel paths": (PARALLEL, {"a": 6, "x": 2.5}),
     "a bottleneck by an event": (FAST, {"a": 8}, [slowing("am", 10)]),
     "a bottleneck by a when": (FAST, {"a": 8}, [slowing("am", 10, when=STARTED)]),
     "a link that an event makes faster": (FAST | {"am": 10, "mn": 10}, {"a": 8}, [slowing("mn", 100)]),
@@ -135,6 +134,21 @@ SPACED = {
 @pytest.mark.parametrize("case", SPACED)
 def test_spacing_lasts_through(simclock, case):
     assert mean_over_that_beside_guests(simclock, *SPACED[case]) == pytest.approx(1, abs=0.15)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_drawn_paths_delay_as_they_do_under_real_senders(simclock, seed):
+    chance = random.Random(seed)
+    routers = "a" + "cdefghij"[: chance.randint(3, 8)] + "b"
+    links = {routers[hop : hop + 2]: chance.choice([10, 10, 12, 20, 100]) for hop in range(len(routers) - 1)}
+    loads = {"a": chance.choice([3, 4])} | {at: chance.choice([0.01, 1.5]) for at in chance.sample(routers[1:-1], 2)}
+    assert mean_over_that_beside_guests(simclock, links, loads) == pytest.approx(1, abs=0.12)
+
+
+def test_placement_and_a_crash_change_no_draw(simclock):
+    scenario = path(6e6, probe=sender(5e5, 100), joiner=sender(1e6, seed=2)) | {"duration": "6s"}
+    run = simclock.check_crash_changes_nothing(scenario, simclock.start(scenario, cores=1))
+    assert all(row["matches_trace"] == 1 for row in run.trace(format="hops", guest="probe"))
 
 
 def test_a_burst_takes_its_time_to_reach_a_far_link(simclock):

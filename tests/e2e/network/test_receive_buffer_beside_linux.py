@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.eventful import python
 from support.harness import BUILD
 from support.small_programs import c_source, compile_c
 
@@ -23,3 +24,29 @@ def test_the_buffer_is_tuned_for_the_same_rate(simclock, vm_kernel, read_size):
 
     # The round that is measured may end a few segments apart.
     assert tuned_for("process") == pytest.approx(tuned_for("vm"), abs=3 * 1448)
+
+
+@pytest.mark.parametrize("size", [1, 2048, 4096, 6000])
+def test_a_small_buffer_is_as_slow(simclock, vm_kernel, size):
+    reader = f"""
+        listener = socket.socket()
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, {size})
+        listener.bind(("", 7))
+        listener.listen()
+        peer, began = listener.accept()[0], time.monotonic()
+        while peer.recv(65536):
+            pass
+        print(time.monotonic() - began)
+    """
+    writer = (
+        "until(1); peer = socket.create_connection(('sink', 7)); peer.sendall(bytes(100_000)); peer.close(); until(9)"
+    )
+
+    def seconds(kind):
+        guests = {
+            "sink": python(reader, kind, cpu="free", access={"latency": "5ms"}),
+            "sender": python(writer, kind, cpu="free"),
+        }
+        return float(simclock.run({"duration": "10s", "guests": guests}).stdout("sink"))
+
+    assert seconds("process") == pytest.approx(seconds("vm"), rel=0.03)

@@ -98,13 +98,6 @@ print(error_of(own.sendto, b"x", MSG_FASTOPEN, (HOME, 8080)), error_of(own.setso
     assert answers.split() == "0 ENOTSUP ENOTSUP EINVAL 0 ENOTSUP None".split()
 
 
-@open_bug("a TTL of 64 or more stops at 1, so that long paths keep working")
-def test_the_usual_ttl_runs_out(simclock):
-    with on_the_way():
-        run = simclock.run(scenario_of("ping -c1 -W1 b", 70))
-    assert [row["fate"] for row in run.trace()] == ["ttl_expired"]
-
-
 @open_bug("routers have no addresses to send errors from")
 def test_a_router_says_that_a_ttl_ran_out(simclock):
     with on_the_way():

@@ -23,8 +23,29 @@ def test_a_packet_passes_one_router_fewer_than_its_ttl(simclock, kind):
     run.verify()
 
 
-def test_the_usual_ttl_lasts_for_any_path(simclock):
-    run = simclock.run(scenario_of("ping -c1 -W1 -t 63 b; ping -c1 -W1 b", 300))
+@pytest.mark.parametrize("kind", ["vm", "process"])
+def test_every_ttl_runs_out(simclock, kind):
+    run = simclock.run(scenario_of("ping -c1 -W1 b; ping -c1 -W1 -t 100 b; ping -c1 -W1 -t 101 b", 100, kind))
+    assert [row["fate"] for row in run.trace()] == ["ttl_expired", "ttl_expired", "delivered", "ttl_expired"]
+    assert sum("long_paths" in warning for warning in run.warnings) == 1
+
+
+def test_a_shadow_graph_may_have_any_length(simclock):
+    speeds = 'host_bandwidth_up "1 Gbit" host_bandwidth_down "1 Gbit"'
+    nodes = [f"node [ id {node} {speeds} ]" for node in range(70)]
+    edges = [f'edge [ source {node} target {node + 1} latency "1 ms" ]' for node in range(69)]
+    ping = {"path": "/usr/bin/ping", "args": "-c1 b"}
+    sleep = {"path": "/usr/bin/sleep", "args": "2"}
+    scenario = {
+        "general": {"stop_time": "20 s"},
+        "network": {"graph": {"type": "gml", "inline": "\n".join(["graph [", *nodes, *edges, "]"])}},
+        "hosts": {"a": {"network_node_id": 0, "processes": [ping]}, "b": {"network_node_id": 69, "processes": [sleep]}},
+    }
+    assert simclock.run(scenario).summary["packets"]["delivered"] == 2
+
+
+def test_with_long_paths_the_usual_ttl_lasts_for_any_path(simclock):
+    run = simclock.run(scenario_of("ping -c1 -W1 -t 63 b; ping -c1 -W1 b", 300), set="network.long_paths=true")
     assert [row["fate"] for row in run.trace()] == ["ttl_expired", "delivered", "delivered"]
     assert "ttl=1 " in run.stdout("a")
 

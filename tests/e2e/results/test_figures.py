@@ -4,10 +4,11 @@ import collections
 import csv
 import json
 import re
+import textwrap
 
 import pytest
 
-from support.open_bugs import on_the_way, open_bug
+from support.eventful import python
 from support.printing import measured, shell
 from support.small_programs import compile_c
 
@@ -135,13 +136,23 @@ def test_a_report_of_damaged_records_fails(simclock):
     assert "no figures" in simclock("report", run.dir, status=1).stderr and (run.dir / "report.html").exists()
 
 
-@open_bug("a port's last sample also has packets that left after the end, so it is divided by a whole interval")
-def test_the_use_of_a_link_in_a_run_that_ends_amid_an_interval(simclock):
-    access = {"bandwidth": "10Mbps", "queue": "10KB"}
-    flood = {"run": "ping -q -f -l 5 -s 1400 a", "user": "root", "expect": "any", "access": access}
-    with on_the_way():
-        run = simclock.run({"duration": "30ms", "guests": {"a": {"run": "sleep 9", "expect": "running"}, "b": flood}})
-        simclock("report", run.dir)
-        assert sum(8 * packet["bytes"] for packet in run.trace() if packet["src"] == "b") > 0.6 * 10e6 * 0.03
-        (row,) = (row for row in csv.DictReader((run.dir / "links.csv").open()) if row["from"] == "b")
-    assert float(row["peak_use"]) > 0.5
+@pytest.mark.parametrize("latency", ["10us", "20ms"], ids=["near", "with packets on their way"])
+def test_the_use_of_a_link_in_a_run_that_ends_amid_an_interval(simclock, latency):
+    script = """
+        out = socket.socket(type=socket.SOCK_DGRAM)
+        while True:
+            out.sendto(bytes(1184), ("10.0.0.1", 9))
+            time.sleep(0.002)
+    """
+    sink = python(
+        "own = socket.socket(type=socket.SOCK_DGRAM); own.bind(('', 9)); until(9)", access={"bandwidth": "10Mbps"}
+    )
+    sender = python("until(1)\n" + textwrap.dedent(script), access={"bandwidth": "10Mbps", "latency": latency})
+    guests = {name: guest | {"cpu": "free", "expect": "running"} for name, guest in {"a": sink, "b": sender}.items()}
+    run = simclock.run({"duration": "1040ms", "guests": guests})
+    simclock("report", run.dir)
+    uses = {(row["from"], row["to"]): row["peak_use"] for row in csv.DictReader((run.dir / "links.csv").open())}
+    # A packet of 1 ms leaves every 2 ms, and reaches the next link after the latency.
+    assert [float(use) for (start, end), use in uses.items() if start == "b"] == [pytest.approx(0.5, abs=0.03)]
+    last = 0.5 if latency == "10us" else 0.25
+    assert [float(use) for (start, end), use in uses.items() if end == "a"] == [pytest.approx(last, abs=0.03)]

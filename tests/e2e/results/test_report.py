@@ -165,7 +165,7 @@ def irregular_graph(routers):
 def test_the_map_of_eight_thousand_routers_is_readable(simclock, browser, network, dots, kind):
     (simclock.folder / "large.gml").write_text(irregular_graph(8000))
     guests = {"g": {"count": 8, "at": "net", "run": "ping -c 1 g{{(index + 3) % count}}"}}
-    browser.open_report(simclock.run({"duration": "1s", "network": network, "guests": guests}))
+    browser.open_report(simclock.run({"duration": "1s", "network": network | {"long_paths": True}, "guests": guests}))
     assert "8,000 routers" in browser.text("#topology") and f"Each dot is a {kind}" in browser.text("#topology")
     assert len(browser.all(".map circle")) == dots
     script = "return [...document.querySelectorAll('.map text[display=inline]')].map(text => text.getBBox()).map(b => [b.x, b.y, b.width])"

@@ -79,7 +79,7 @@ Fate Port::join(Instant now, size_t size) {
   return spec_.down ? Fate::kLinkDown : Fate::kDelivered;
 }
 
-void Port::skip_by_peak_rate(Instant now, network::Background& background) {
+void Port::skip_by_peak_rate(Instant now, Background& background) {
   const auto length =
       static_cast<double>(spec_.queue.in_packets ? spec_.queue.amount : spec_.queue.amount / background.packet_size());
   const double load =
@@ -92,7 +92,7 @@ void Port::skip_by_peak_rate(Instant now, network::Background& background) {
   }
 }
 
-void Port::draw_background(Instant now, network::Background& background) {
+void Port::draw_background(Instant now, Background& background) {
   if (peak_rate_) {
     skip_by_peak_rate(now, background);
   }

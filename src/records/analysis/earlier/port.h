@@ -5,6 +5,7 @@
 
 #include "events/timeline.h"
 #include "network/port.h"
+#include "records/analysis/earlier/background.h"
 
 namespace simclock::records::earlier {
 
@@ -25,8 +26,8 @@ class Port {
   Random& random() { return background_ ? background_->random() : random_; }
   void follow_changes(Instant joined, Instant starts);
   void follow_access_link(Instant joined, Instant starts);
-  void draw_background(Instant now, network::Background& background);
-  void skip_by_peak_rate(Instant now, network::Background& background);
+  void draw_background(Instant now, Background& background);
+  void skip_by_peak_rate(Instant now, Background& background);
   Fate join(Instant now, size_t size);
 
   const scenario::Scenario& scenario_;
@@ -37,7 +38,7 @@ class Port {
   std::optional<int64_t> peak_rate_;
   scenario::LinkSpec spec_;
   Random random_;
-  std::optional<network::Background> background_;
+  std::optional<Background> background_;
   Backlog waiting_;
   Instant busy_until_;
   Instant last_arrival_;
