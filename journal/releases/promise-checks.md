@@ -477,3 +477,60 @@ A tester who wrote none of the code checked eaa6f490, on an Intel Xeon. One chan
 
 The outside check did 371 faults, and found all 24 planted violations. Three measured runs with several disks rolled back failed by name, as promised. Seed 42028 took 452 s, and was not looked into.
 Five seeds of the storm [failed](../README.md#left-undone).
+
+## 0.14.0
+
+A model that wrote none of the rule for hosts and racks read it, tried to break it on real agents, and then ran the drill. The machine's load was 55 to 160.
+
+### By hand
+
+Twenty orders of events ran on real agents, all on loopback. Five of them put both copies in one true rack, or gave a host a false rack, with no warning.
+
+| What was done | What happened | Now |
+| --- | --- | --- |
+| `run` died after its hosts had joined, but before its first ledger. Plain `resume` followed. | The run had no racks, and both copies lay in one. | Mended: a founder's disk keeps the rack that it was given. |
+| Racks were written into the file of a run without any. Plain `resume` or `attach --cluster` followed. | They were ignored in silence. | Mended: each line is warned of. |
+| A copy of a disk was refused at a lost host's address. Then the original restarted. | The copy took its place and its rack, and the original stayed out. | Mended while one coordinator lasts. See below. |
+| After a swap, `attach --cluster` got the old file, with `localhost` for `127.0.0.1`. | Every address counted as new, so the two hosts got each other's racks. | Mended: a host has moved only if it has left its old address. |
+| Every host was wiped, and `resume` ran in a folder from `collect`. | It failed, but printed `Saved on two hosts`. | Mended. |
+| A deputy left out a host that it had not called. | The warning gave no reason, and hid the true one. | Mended. |
+| `agent --rack "a "` | It was a second rack beside `a`. | Refused. |
+
+Each mended case but the last was tried again on real agents. These held from the start:
+
+- Agents got `--rack` one by one, through SIGTERM, in a run without racks. `collect` then got everything without one rack.
+- The keeper of the second copies restarted at once in the first copy's rack, and the copies moved.
+- Two hosts swapped addresses in a running run, and the old file was refused. A clone stood beside its original at a `resume`.
+- A wiped host's rack was named, contradicted, drained and added again. A host left by SIGTERM, and came back in another rack.
+- 0.14.0 collected and verified a run of 0.13.0 that had racks, an added host and a drained one. `resume` refused it as another build's, as always.
+- A study lost one host to a replacement in another rack, and restarted another. Each run had the true racks.
+- One of two hosts restarted alone, and `resume` went on in the folder that had followed the run.
+
+Three things are left:
+
+- **A copy of a disk can still take its original's rack.** If a takeover finds the copy while the original is off, the copy is that host, and the original is refused when it comes back. The run has warned of the copy,
+  but not of the rack. Only the coordinator that saw both knew which was which, and the charter does not keep that. Empty the copy as the warning says, or start agents with `--rack`.
+- If most agents restart with other racks than the file had named, the run rightly stops. But the message also advises `hosts add`, which needs a majority, and `--as-new-run`. Only `resume --cluster` with the new racks was seen to help.
+- Two hosts that swap addresses in a running run trade names too, so `hosts DIR drain host1` then drains the other disk. `status` and `hosts.json` show the new names.
+
+Hosts on separate machines were not tried by hand, since all agents shared one boot id. Nor was `collect` caught between two steps of a commit; only the seeded schedules do that.
+
+### The drill
+
+The drill's experiment now has two more guests, one of them a VM or measured in some trials. Each writes to two folders on disks of their own, and to a raw device, and ends with a `done` line.
+Events kill their rack three times, fail a server's router, and cut two ports. Half of the agents in racks have `--rack`, and the new step `swap` exchanges two hosts' addresses.
+The judge has three more promises, and saw all 28 planted violations.
+
+| Build | Seeds | Judged | Breaches |
+| --- | --- | --- | --- |
+| Before the fixes above | 52001 to 52012 | 12 | 1, and one mistake of the new judge |
+| With them | 52001 to 52012 | 12 | 0 |
+| With them, e8c6d917 | 53001 to 53012, each on five hosts in three racks | 12 | 0 |
+
+The breach was [a swapped host that stayed lost](../bugs/cluster/bug-a-swapped-host-that-missed-the-takeover-stayed-lost.md), and the mistake is [with the changed tests](tests-changed-in-0.14.0.md#changed-by-the-model-that-judged).
+The last 24 trials checked 170,526 facts about the servers' answers, 576 counters found on disks, and 205 verdicts. Each had four steps, and none had real disks, so no power cut lost a host's unsynced data.
+[The list](list-of-promises.md#new-in-0140) says which new promises that covers. The last row took two minutes:
+
+```sh
+tests/drill/run records --seeds 53001..53012 --steps 4 --jobs 6 --set '{"racks": ["a", "b", "c", "a", "b"]}'
+```

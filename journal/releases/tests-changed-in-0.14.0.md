@@ -6,7 +6,7 @@ The tests of verdicts, disks, events and the network are not judged here. A star
 
 ## Looser
 
-Each of these follows from the rule that an empty disk is a new host. None lets a wrong rack or a lost record pass.
+All but the last follow from the rule that an empty disk is a new host. None lets a wrong rack or a lost record pass.
 
 | Test | Why it changed | Verdict |
 | --- | --- | --- |
@@ -14,6 +14,8 @@ Each of these follows from the rule that an empty disk is a new host. None lets 
 | `Racks.TwoHostsThatAnswerLate…` | The wiped one has no sure rack. | **Looser in the wiped third of its seeds.** It also lets the host that was not wiped lose its rack, which happens if the empty disk answers first. That was seen on real agents too, with the warning. The other seeds are exact. |
 | The storm, `is_bearable`* | A moved and wiped machine leaves a seat behind, which counts as lost. | **Looser:** the storm demands progress of fewer runs. The excuse is sound, since the run cannot know that the seat's disk is gone. It applies only to machines that have moved, and the run must still complete once the faults stop. |
 | The storm, racks at hand | A host with no sure rack is no second rack. | Looser for those hosts, and stricter on the whole. Each voter's rack is now held against where its machine truly stands, and a run with an unsure voter must warn. |
+| The storm, old snapshots | Its new check of racks met snapshots from before a wipe or a replacement. | Looser only than that new check. A host that goes back to an earlier disk may lose its rack, and a replaced machine is never given its forerunner's disk. The manual says that such a move is believed. |
+| `Racks.ASpareThatIsInstalledAnew…`* | A lost packet made the spare rehearse, which is its job. | Slightly looser: the spare may have workers, but no log of its own. It is stricter too, since a crash must then give it one. That change has nothing to do with the rule. |
 
 Two excuses in the storm's new check of racks are wider than they need be. After any exchange of addresses, any host may lose its rack for the rest of that seed. And no host need keep its rack unless the first ledger is of epoch 1.
 The second excuses just the runs in which a real bug lay: [those that die before their first ledger](promise-checks.md#0140).
@@ -38,6 +40,7 @@ The second excuses just the runs in which a real bug lay: [those that die before
 | `test_every_host_may_be_replaced_without_a_recovery` | Hosts without a rack now get a warning beside hosts with one. | As strict: it allows one warning, which is true of two hosts in two racks. |
 | `test_a_mistake_leaves_nothing_behind` | A member without a rack may now be given one. | As strict: it names one first, and the second is refused as before. |
 | `test_a_run_that_was_set_aside_keeps_no_agent_from_leaving` | | Stricter: a host that was down must leave too. |
+| `Additions.WaitUntilTheOldAddress…` | The refusal has more words. | As strict: the same cause must be named. |
 | `canvass_test.cpp`, `Additions.PutADrainedHost…` | Flags became a state. | Only names changed. |
 | The drill, `settle` | It names the rack of each wiped host that states none. | As strict: the listed racks must still be the true ones. Before that, a new disk may show only no rack or its true one, so only a replacement in another rack can show one inherited. |
 
