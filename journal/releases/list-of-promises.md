@@ -226,6 +226,9 @@ Here the last column is about [the drill](promise-checks.md#0140). *By hand* mea
 | P214 | A guest's threads use at most its `quota` in each period. | cpu | no |
 | P215 | With a new `image`, all that the guest has written stays, and the rest is the new image's. After `disk: empty`, its disks are as before its first boot. | events | no |
 | P216 | `peak_memory_bytes` counts every process and VM of a host, and each shared page once. | results | no |
+| P217 | A process in a sync on a stalled disk cannot die until the disk answers, and keeps its ports and locks. | guest-files | no |
+| P218 | Root in a VM cannot set, slew or warp a clock, so P1 holds there too. | promises | no |
+| P219 | Every TTL runs out, unless the network has `long_paths`. | scenario | no |
 
 ## What was weakened
 
