@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <ranges>
 #include <set>
 
 #include "base/error.h"
@@ -58,9 +57,9 @@ Background::Background(const BackgroundInflows& inflows, size_t mtu, const Rando
   }
   for (const auto& [way, rates] : inflows) {
     Stream& stream = streams_.emplace_back(Stream{&rates});
-    for (auto port = way.rbegin(); port != way.rend(); ++port) {
-      if (ports.contains(*port)) {
-        stream.way.push_back(&*std::ranges::lower_bound(feeders_, *port, {}, &Feeder::port));
+    for (const PortId port : way) {
+      if (ports.contains(port)) {
+        stream.way.insert(stream.way.begin(), &*std::ranges::lower_bound(feeders_, port, {}, &Feeder::port));
       }
     }
   }
@@ -264,18 +263,20 @@ void Background::put_ahead_of(const Newcomer& newcomer, Feeder& last) {
 
 // What one link has spaced must stay so, by whichever way it comes. Any of those packets may be the one that was seen.
 void Background::move_with_siblings(const Feeder& last, Instant seen_at) {
-  auto family = arrivals_ | std::views::filter([&](const Arrival& arrival) {
-                  const std::vector<Feeder*>& way = streams_[arrival.stream].way;
-                  return !way.empty() && (way.back() == &last || last.siblings.contains(way.back()));
-                });
-  const auto nearest =
-      std::ranges::min_element(family, {}, [&](const Arrival& each) { return std::chrono::abs(each.at - seen_at); });
-  if (nearest == family.end() || seen_at <= joined_until_) {
+  std::vector<Instant*> family;
+  for (Arrival& arrival : arrivals_) {
+    const std::vector<Feeder*>& way = streams_[arrival.stream].way;
+    if (!way.empty() && (way.back() == &last || last.siblings.contains(way.back()))) {
+      family.push_back(&arrival.at);
+    }
+  }
+  if (family.empty() || seen_at <= joined_until_) {
     return;
   }
-  const Duration shift = seen_at - nearest->at;
-  for (Arrival& arrival : family) {
-    arrival.at = std::clamp(arrival.at + shift, joined_until_, drawn_until_);
+  const Duration shift = seen_at - **std::ranges::min_element(
+                                       family, {}, [&](const Instant* at) { return std::chrono::abs(*at - seen_at); });
+  for (Instant* at : family) {
+    *at = std::clamp(*at + shift, joined_until_, drawn_until_);
   }
   std::ranges::sort(arrivals_, {}, &Arrival::at);
 }

@@ -34,7 +34,7 @@ The mean time of a guest's packets beside background traffic, over that beside t
 | Highest | 1.02 | 1.07 |
 | Mean error | 13% | 4% |
 
-The two changes were not measured apart. Dense small packets are still about a tenth too quick, most likely because there is then too little room between two of them to move anything.
+At 90% load the noise is larger: with other seeds and 60 s, the trickle gave 1.14, where it had given 1.82. The two changes were not measured apart. Dense small packets are still about a tenth too quick, most likely because there is then too little room between two of them to move anything.
 
 ## Cost
 Runs with background traffic have new digests. An event that makes a link slower than those after it lengthens the ways from the start, so a saved state does not serve such a run, as before.
