@@ -43,7 +43,7 @@ Retiming DiskQueue::change(Instant now, const scenario::Disk& settings) {
   add_to(of_bytes, &Transfer::drained);
   // Where instants coincide, a sync must not end before its flush, and one that only paces a writer matters least.
   Retiming retiming;
-  reschedule_flushes(now, of_bytes, retiming);
+  reschedule_flushes(now, stalls_before, of_bytes, retiming);
   add_to(retiming, &Transfer::answered);
   add_to(retiming, &Transfer::drained);
   return retiming;
@@ -70,11 +70,15 @@ void DiskQueue::reschedule_transfers(Instant now, const scenario::Disk& before, 
   }
 }
 
-void DiskQueue::reschedule_flushes(Instant now, const Retiming& of_bytes, Retiming& of_answers) {
+void DiskQueue::reschedule_flushes(Instant now, const StallTimes& stalls_before, const Retiming& of_bytes,
+                                   Retiming& of_answers) {
   for (const Flush& given : std::exchange(flushes_, {})) {
     const Instant ready = of_bytes(given.ready);
     if (given.starts <= now) {
       flushes_.push_back(given);
+      if (given.ends > now) {
+        flushes_.back().ends = stalls_.end_of(now, stalls_before.work_between(now, given.ends));
+      }
     } else if (!share_last_flush(std::max(ready, now))) {
       add_flush(std::max(ready, now), given.length);
     }

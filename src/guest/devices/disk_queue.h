@@ -73,7 +73,7 @@ class DiskQueue {
   // Puts it behind all that have been given their times.
   void schedule(Transfer& transfer, Instant now);
   void reschedule_transfers(Instant now, const scenario::Disk& before, const StallTimes& stalls_before);
-  void reschedule_flushes(Instant now, const Retiming& of_bytes, Retiming& of_answers);
+  void reschedule_flushes(Instant now, const StallTimes& stalls_before, const Retiming& of_bytes, Retiming& of_answers);
   bool share_last_flush(Instant ready);
   void add_flush(Instant ready, Duration length);
   Duration draw_flush_time();

@@ -355,6 +355,72 @@ def test_a_smaller_disk_that_never_fills_is_reported(simclock, megabytes, missed
     assert run.summary["missed_events"] == missed == sum("ran out of room" in each for each in run.warnings)
 
 
+@BOTH_KINDS
+def test_the_last_close_of_a_raw_device_waits_for_its_pages_and_drops_them(simclock, kind):
+    script = """
+first, last = (os.open("/dev/sdb", os.O_RDWR) for _ in range(2))
+os.write(first, b"x" * 4 * MB)
+closes = [timed(os.close, fd) for fd in (first, last)]
+again = os.open("/dev/sdb", os.O_RDWR)
+report(*closes, timed(os.read, again, 4 * MB))
+os.pwrite(again, b"x" * MB, 0), time.sleep(999)
+"""
+    disks = {"raw": {**RAW, "size": "4MiB", "bandwidth": "4MiBps"}}
+    run = simclock.run({**with_disks(script, kind, disks=disks, expect="running"), "duration": "4s"})
+    assert reported(run) == approx([0, 1, 1], abs=0.15)
+
+
+@BOTH_KINDS
+def test_a_process_that_ends_with_a_raw_device_open_waits_for_its_pages(simclock, kind):
+    script = """
+def live(end):
+    if os.fork() == 0:
+        os.write(os.open("/dev/sdb", os.O_RDWR), b"x" * 4 * MB), end()
+    os.wait()
+report(timed(live, lambda: os._exit(0)), timed(live, lambda: os.kill(os.getpid(), 9)))
+"""
+    run = simclock.run(with_disks(script, kind, disks={"raw": {**RAW, "bandwidth": "4MiBps"}}))
+    assert reported(run) == approx([1, 1], abs=0.05)
+
+
+@BOTH_KINDS
+@pytest.mark.parametrize("begins, lasts, takes", [(1, "1.5s", 0.595), (2.05, "1s", 1.09)])
+def test_a_flush_under_way_meets_the_start_and_the_end_of_stalls(simclock, kind, begins, lasts, takes):
+    script = """
+raw = os.open("/dev/sdb", os.O_RDWR)
+time.sleep(102 - time.monotonic())
+report(timed(os.fsync, raw))
+"""
+    stalls = {**change(f"{begins}s", "raw", stalls={"every": "10ms", "for": "9.9ms"}), "for": lasts}
+    run = simclock.run(with_disks(script, kind, [stalls], {"raw": {**RAW, "fsync": "100ms", "spread": "0%"}}))
+    assert reported(run) == approx([takes], abs=0.02)
+    assert run.summary["missed_events"] == 0
+
+
+@BOTH_KINDS
+def test_copy_file_range_stays_on_one_disk(simclock, kind):
+    script = 'report(*(outcome(os.copy_file_range, save("/wal/f"), save(to), 1, 0, 0) for to in ("own", "/wal/g")))'
+    assert reported(simclock.run(with_disks(script, kind))) == ["EXDEV", 1]
+
+
+@BOTH_KINDS
+def test_an_event_does_not_make_a_disk_rotational(simclock, kind):
+    script = """
+time.sleep(2)
+answer = fcntl.ioctl(os.open("/dev/sdb", os.O_RDONLY), 0x127e, bytes(2))
+report(answer.hex(), open("/sys/block/sdb/queue/rotational").read())
+"""
+    assert reported(simclock.run(with_disks(script, kind, [change("1s", "raw", seek="9ms")]))) == ["0000", "0\n"]
+
+
+def test_one_large_write_does_not_stay_in_a_small_cache(simclock):
+    script = 'report(timed(os.pread, save("/wal/f", b"x" * 8 * MB), 8 * MB, 0))'
+    [seconds] = reported(
+        simclock.run(with_disks(script, disks={"wal": {**DISKS["wal"], "cache": "1MiB", "bandwidth": "8MiBps"}}))
+    )
+    assert 7 / 8 <= seconds < 1.01
+
+
 BUSY = """
 import hashlib
 raw, log = os.open("/dev/sdb", os.O_RDWR | os.O_DIRECT), os.open("/wal/log", os.O_RDWR | os.O_CREAT | os.O_APPEND)

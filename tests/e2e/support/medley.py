@@ -1,5 +1,6 @@
 """Draws a scenario: a network of some shape, a mixed load on it, and faults inside the experiment."""
 
+from support import busy_disks
 from support.harness import BUILD, PROGRAMS
 
 FLOW = str(BUILD / "benchmarks/flow")
@@ -62,6 +63,7 @@ def guests(chance, places):
         "web": group(2, web, f"{web} ::1", files=PREFORK),
         "visitor": group(2, f"{web} web0 web1", files=PREFORK, clock={"drift": "50ppm"}),
         "pinger": group(3, "ping -i 0.01 -s 2000 sink{{index % 2}}", isolate=chance.random() < 0.5),
+        "store": {**busy_disks.GUEST, "count": 2, "at": chance.choices(places, k=2)},
         # So many need more workers than a host has cores.
         "idler": {**group(10, "sleep 1"), "count": chance.choice([1, 1, 1, 1400])},
     }
@@ -79,6 +81,7 @@ def event(chance, network, places):
     actions.append({"partition": [rack, ["load", "visitor"]], "ports": [6379, "1-1023"]})
     actions.append({"guest": anyone, "set": {"cpu": {"quota": "0.02..0.5"}}})
     actions.append({"kill": {"any": "db"}, "run": "redis-server --protected-mode no --hz 50", "disk": "empty"})
+    actions += chance.sample(busy_disks.faults_of({"any": "store"}), 4)
     return {"at": f"100ms..{DURATION_MS}ms", "for": "10ms..300ms", **chance.choice(actions)}
 
 

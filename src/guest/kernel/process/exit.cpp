@@ -1,3 +1,4 @@
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -145,12 +146,16 @@ void remove_thread(Thread& thread) {
   process.thread_exits.notify();
 }
 
-// Its last close frees its pages, and has to wait for those that the disk has.
-bool is_deleted_and_at_disk(File* open) {
-  auto* file = open != nullptr && open->backing_node() && open->backing_node()->deleted()
-                   ? dynamic_cast<RegularFile*>(open->backing_node().get())
-                   : nullptr;
-  return file != nullptr && file->is_on_disk() && file->pages()->disk().is_moving(file->pages()->all());
+// The last close of a deleted file frees its pages, and has to wait for those that the disk has. That of a raw device
+// also writes the dirty ones.
+bool may_hold_its_closer(File* open) {
+  auto* file = open != nullptr ? dynamic_cast<RegularFile*>(open->backing_node().get()) : nullptr;
+  if (file == nullptr || !file->is_on_disk() || !(file->deleted() || file->type() == S_IFBLK)) {
+    return false;
+  }
+  const Disk& disk = file->pages()->disk();
+  const Pages all = file->pages()->all();
+  return disk.is_moving(all) || (file->type() == S_IFBLK && !disk.cache.dirty().first_in(all).empty());
 }
 
 // As on Linux, its locks go first, and then its files from the last descriptor down. Those below one that holds the
@@ -159,7 +164,7 @@ void close_files_that_wait(Thread& thread) {
   Process& process = thread.process();
   DescriptorTable& table = *process.descriptors;
   for (int fd = process.descriptors.use_count() == 1 ? table.end() : 0; fd-- > 0 && !thread.is_held_by_disk();) {
-    if (is_deleted_and_at_disk(table.find(fd))) {
+    if (may_hold_its_closer(table.find(fd))) {
       exit_other_threads(thread);
       thread.end_call();
       process.kernel().files().release_process(process);

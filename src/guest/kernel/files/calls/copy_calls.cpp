@@ -154,6 +154,9 @@ SyscallResult sys_copy_file_range(Thread& thread, int in_fd, UserPtr<int64_t> in
   if (!source.open_for_reading() || !target.open_for_writing() || (target.status_flags & O_APPEND) != 0) {
     return Errno{EBADF};
   }
+  if (from.is_on_disk() && to.is_on_disk() && &from.drive() != &to.drive()) {
+    return Errno{EXDEV};
+  }
   if (waits_for_turn(thread, &to)) {
     return thread.block(OnSignal::kIgnore);
   }

@@ -106,6 +106,11 @@ uint64_t PageCache::add_dirty(Pages pages) {
 }
 
 void PageCache::mark_clean(Pages pages) {
+  remove_from_dirty(pages);
+  shrink_to_capacity();  // One large write may have left more dirty pages than there is room for.
+}
+
+void PageCache::remove_from_dirty(Pages pages) {
   const uint64_t before = dirty_.count();
   dirty_.remove(pages);
   if (dirty_.count() < before) {
@@ -151,7 +156,7 @@ void PageCache::remove(Pages pages, bool spares_locked) {
 }
 
 void PageCache::drop(Pages pages) {
-  mark_clean(pages);
+  remove_from_dirty(pages);
   remove(pages, false);
 }
 

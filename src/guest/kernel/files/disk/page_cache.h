@@ -75,6 +75,7 @@ class PageCache {
 
   template <class Visit>
   void for_each_group(Pages pages, Visit visit);
+  void remove_from_dirty(Pages pages);
   uint64_t insert(Pages pages, bool is_read);
   // The pages of the mask that would still be here, had the active ones made way for them.
   uint64_t take_lately_evicted(uint64_t number, uint64_t mask);

@@ -35,12 +35,15 @@ OpenBlockDevice::OpenBlockDevice(BlockDevice& device, int flags)
   device_.is_claimed_ |= has_claim_;
 }
 
-// As on Linux, a device is cached only while it is open.
+// As on Linux, a device is cached only while it is open. The last close waits for its dirty pages, and does not flush.
 OpenBlockDevice::~OpenBlockDevice() {
   device_.is_claimed_ &= !has_claim_;
   if (--device_.openers_ == 0) {
-    device_.drive().disk().start_writing(device_.pages()->all());
-    device_.drive().disk().cache.drop_clean(device_.pages()->all());
+    Disk& disk = device_.drive().disk();
+    const Pages all = device_.pages()->all();
+    disk.start_writing(all);
+    disk.hold_caller_for(all);
+    disk.cache.drop_clean(all);
   }
 }
 
@@ -76,7 +79,7 @@ SyscallResult OpenBlockDevice::ioctl(Thread& thread, uint32_t request, uint64_t 
     case BLKDISCARDZEROES:
       return number.write(0);
     case BLKROTATIONAL:
-      return UserPtr<uint16_t>{argument}.write(device_.drive().disk().settings().seek > 0ns ? 1 : 0);
+      return UserPtr<uint16_t>{argument}.write(device_.drive().is_rotational() ? 1 : 0);
     case BLKRAGET:
     case BLKFRAGET:
       return large_number.write(ReadAhead::kUsualWindow * Pages::kBytesEach / kSectorBytes);

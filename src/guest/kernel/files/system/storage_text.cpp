@@ -15,7 +15,9 @@ constexpr uint64_t kPage = Pages::kBytesEach;
 constexpr uint64_t kSector = 512;
 constexpr uint64_t kKiB = 1024;
 
-Disk& disk_of(const Subject& about) { return about.kernel.files().volume().drive(about.disk).disk(); }
+Drive& drive_of(const Subject& about) { return about.kernel.files().volume().drive(about.disk); }
+
+Disk& disk_of(const Subject& about) { return drive_of(about).disk(); }
 
 std::vector<Subject> each_disk(Subject about) {
   std::vector<Subject> all;
@@ -126,7 +128,7 @@ std::string block_size(const Subject& about) { return format("%lu\n", disk_of(ab
 
 std::string block_name(const Subject& about) { return about.kernel.files().volume().drive(about.disk).device_name(); }
 
-std::string block_rotational(const Subject& about) { return disk_of(about).settings().seek > 0ns ? "1\n" : "0\n"; }
+std::string block_rotational(const Subject& about) { return drive_of(about).is_rotational() ? "1\n" : "0\n"; }
 
 std::string block_event(const Subject& about) {
   const MountFacts facts = facts_of(mount_of_disk(about.disk));

@@ -30,6 +30,8 @@ Drive::Drive(Volume& volume, uint8_t number, devices::DiskFaultWatch& faults)
 
 bool Drive::is_raw() const { return disk_.number() > 0 && kernel_.spec().disks[disk_.number() - 1].is_raw; }
 
+bool Drive::is_rotational() const { return kernel_.spec().disk_numbered(disk_.number()).seek > 0ns; }
+
 std::string Drive::device_name() const {
   return disk_.number() == 0 ? "vda" : kernel_.spec().disks[disk_.number() - 1].device;
 }

@@ -24,6 +24,8 @@ class Drive final {
   Disk& disk() { return disk_; }
   Journal& journal();
   [[nodiscard]] bool is_raw() const;
+  // Linux learns it at boot, so no event changes it.
+  [[nodiscard]] bool is_rotational() const;
   // As /sys/block has it.
   [[nodiscard]] std::string device_name() const;
   void change(const scenario::Disk& settings);
