@@ -8,6 +8,8 @@ import sys
 from support.harness import ROOT
 
 TESTS_OF = {
+    "Unseen losses": ["a_report_that_an_event_takes_unseen_does_not_pass"],
+    "A file's lock": ["a_cached_write_waits_behind_a_direct_read_of_its_file"],
     "Wild pointers": [
         "a_wild_store_to_the_workers_data_faults",
         "a_vms_translations_and_command_line_are_out_of_reach",
@@ -53,10 +55,7 @@ TESTS_OF = {
         "a_run_that_does_not_repeat_goes_on_however_much_is_damaged",
         "a_last_large_file_is_collected_however_much_of_it_is_damaged",
     ],
-    "An old disk of a small run": ["resume_does_not_go_on_from_a_snapshot_of_when_the_run_had_two_hosts"],
     "A shutdown host by host": ["a_run_goes_on_without_its_first_host_after_a_shutdown_host_by_host"],
-    "A broken history": ["a_run_goes_on_from_a_whole_history_if_the_longer_has_lost_a_log"],
-    "Hidden keys": ["a_key_is_known_deep_in_an_archive_of_the_hosts"],
     "Runs of 0.4.0 and earlier": [
         "a_table_shows_no_noise_of_a_sum_that_0_4_0_took_although_its_scenario_is_gone",
         "old_logs_of_a_run_that_does_not_repeat_outlive_every_vote_and_the_summary",
