@@ -282,7 +282,9 @@ void export_files(const FileDescriptor& staging, const scenario::Guest& guest) {
     if (!mount.volume.empty() || mount.in_memory()) {
       tree.leave_out(root + mount.path);
     }
-    if (is_in_memory(guest.working_folder) || !mount.volume.empty() || mount.in_memory()) {
+    // A second place is the very folder that its first place must still export.
+    const bool is_kept_elsewhere = !mount.volume.empty() && mount.kind != scenario::GuestMount::Kind::kSecondPlace;
+    if (is_in_memory(guest.working_folder) || is_kept_elsewhere || mount.in_memory()) {
       tree.leave_out(kRoot + mount.path);
     }
   }
