@@ -4,6 +4,7 @@ This page is written by tools/index-journal.
 
 ## decisions/cluster
 
+- [A host is its disk, and a rack is never inherited](decisions/cluster/a-host-is-its-disk.md)
 - [A thousand hosts that only vote](decisions/cluster/a-thousand-voters.md)
 - [What a worker holds](decisions/cluster/a-workers-share.md)
 - [An agent's threads and connections](decisions/cluster/an-agents-threads.md)
@@ -45,6 +46,7 @@ This page is written by tools/index-journal.
 
 - [What it costs to cross between hosts](decisions/engine/between-hosts.md)
 - [Choosing a plan, and predicting it](decisions/engine/choosing-a-plan.md)
+- [Compiling a folder's files together](decisions/engine/compiling-in-units.md)
 - [Trying for a quarter off the cost of a packet](decisions/engine/cost-of-a-packet.md)
 - [A few hosts on one machine](decisions/engine/few-local-hosts.md)
 - [The simulator grants horizons](decisions/engine/granting-horizons.md)
@@ -75,10 +77,12 @@ This page is written by tools/index-journal.
 - [A disk that takes time](decisions/files/disk-queue-and-cache.md)
 - [A guest's file tree: an overlay with the host's metadata taken out](decisions/files/file-overlay.md)
 - [What a power loss takes](decisions/files/power-loss.md)
+- [Several disks, raw devices, seeks and stalls](decisions/files/several-disks.md)
 
 ## decisions/kernel
 
 - [Backtraces and core files](decisions/kernel/core-files.md)
+- [A quota of CPU time](decisions/kernel/cpu-quota.md)
 - [Each guest has its own kernel, entered by a jump](decisions/kernel/entering-the-kernel.md)
 - [Finding differences from Linux, and calls that crash the worker](decisions/kernel/finding-differences-from-linux.md)
 - [io_uring in a process guest](decisions/kernel/io-uring.md)
@@ -92,6 +96,7 @@ This page is written by tools/index-journal.
 
 - [Making translated code, and translating, cheaper](decisions/machine/cheaper-translations.md)
 - [Reaching a cold connection](decisions/machine/cold-connections.md)
+- [Counting the pages that are copied after a fork](decisions/machine/copies-after-a-fork.md)
 - [Bounding what the CPU model's observing costs](decisions/machine/cost-of-observing.md)
 - [Stopping any loop at a place that repeats](decisions/machine/counting-instructions.md)
 - [Counting the pages that a guest touches](decisions/machine/counting-pages.md)
@@ -122,12 +127,14 @@ This page is written by tools/index-journal.
 ## decisions/network
 
 - [Traffic with no guests, and hops with no records](decisions/network/background-and-hops.md)
+- [Background traffic carries its spacing](decisions/network/carrying-the-spacing.md)
 - [TCP's timers: near ones are exact, distant ones are lazy](decisions/network/connection-timers.md)
 - [The sockets around TCP](decisions/network/guest-sockets.md)
 - [Ports hold the packets that an event may reach](decisions/network/holding-packets.md)
 - [Packets that hold their payloads](decisions/network/holding-payloads.md)
 - [IPv6 sockets on an IPv4 stack](decisions/network/ipv6-sockets.md)
 - [One MTU for the whole network](decisions/network/jumbo-frames.md)
+- [Names that many share, and names that come and go](decisions/network/names-of-services.md)
 - [The fate of a packet that a paused or dead guest loses](decisions/network/packets-lost-at-guests.md)
 - [Killing the leader](decisions/network/picking-by-output.md)
 - [Route tables: finding them, sharing them out, and reading them](decisions/network/route-tables.md)
@@ -143,13 +150,16 @@ This page is written by tools/index-journal.
 ## decisions/scenario
 
 - [The Corvid client](decisions/scenario/corvid-client.md)
+- [corvid-repair: its client, and where its time and disk go](decisions/scenario/corvid-repair.md)
 - [Guests record what their events did](decisions/scenario/event-outcomes.md)
 - [Handing a volume from a finished service to a later one](decisions/scenario/handing-volumes-on.md)
 - [An image is one packed file](decisions/scenario/packing-images.md)
 - [A pause outlasts a restart](decisions/scenario/pauses-and-restarts.md)
+- [Racks, switches and ports as the targets of events](decisions/scenario/racks-switches-and-ports.md)
 - [Reading scenarios](decisions/scenario/reading-scenarios.md)
 - [Names and mounts of a Compose project](decisions/scenario/services-as-containers.md)
 - [Compose files are translated into scenarios](decisions/scenario/translating-compose.md)
+- [A new image, command or disk](decisions/scenario/upgrading-a-guest.md)
 - [Which warnings excuse a wrong result?](decisions/scenario/warnings-that-excuse.md)
 
 ## decisions/study
@@ -205,6 +215,7 @@ This page is written by tools/index-journal.
 - [A relay's message of over 1 GiB killed its agent](bugs/cluster/bug-a-long-relay-message-killed-an-agent.md)
 - [A lost host that had been added could not be left out](bugs/cluster/bug-a-lost-added-host-could-not-be-left-out.md)
 - [`--save` did not outlast a lost host](bugs/cluster/bug-a-lost-host-interrupted-a-save.md)
+- [A manifest called tapes synced after their sync had failed](bugs/cluster/bug-a-manifest-outran-a-failed-sync.md)
 - [A measured run failed for two histories, though only one had saved](bugs/cluster/bug-a-measured-run-failed-for-a-history-that-had-saved-nothing.md)
 - [A member at a drained host's address was ignored](bugs/cluster/bug-a-member-at-a-drained-address-was-ignored.md)
 - [A move could take a test's fault away](bugs/cluster/bug-a-move-took-a-tests-fault-away.md)
@@ -235,6 +246,7 @@ This page is written by tools/index-journal.
 - [A snapshot of one of two hosts elected itself](bugs/cluster/bug-a-snapshot-of-one-of-two-hosts-elected-itself.md)
 - [A staggered restart ended a detached run](bugs/cluster/bug-a-staggered-restart-ended-a-detached-run.md)
 - [A disk that stalled in a join failed a `resume`](bugs/cluster/bug-a-stall-in-a-join-failed-resume.md)
+- [A swapped host that missed the takeover stayed lost](bugs/cluster/bug-a-swapped-host-that-missed-the-takeover-stayed-lost.md)
 - [A takeover forgot the settings, and the hosts' names and roles](bugs/cluster/bug-a-takeover-forgot-the-settings.md)
 - [A detached run that only had to wait was ended](bugs/cluster/bug-a-waiting-run-was-ended.md)
 - [A wiped host's copy still counted](bugs/cluster/bug-a-wiped-hosts-copy-still-counted.md)
@@ -272,6 +284,7 @@ This page is written by tools/index-journal.
 - [Each `collect` set a guest's folder aside once more](bugs/cluster/bug-collect-set-a-folder-aside-again.md)
 - [`collect` called a ledger saved that only one host had](bugs/cluster/bug-collect-shows-an-uncommitted-ledger.md)
 - [`collect` waited for a silent host once for each large file](bugs/cluster/bug-collect-waits-for-each-file.md)
+- [Commands that were cut short left false states](bugs/cluster/bug-commands-left-stale-states.md)
 - [Commands lost a run whose hosts had changed](bugs/cluster/bug-commands-lost-a-run-whose-hosts-had-changed.md)
 - [One recovery left both copies of a pack on neighbours](bugs/cluster/bug-copies-on-neighbours.md)
 - [A core file made the host supply all of a program's shared memory](bugs/cluster/bug-core-file-fills-host.md)
@@ -324,6 +337,7 @@ This page is written by tools/index-journal.
 - [`collect` and `resume` cut sound output before they could replace it](bugs/cluster/bug-output-cut-before-replaced.md)
 - [Damage between a worker's write and the agent's checksum was committed as sound](bugs/cluster/bug-pack-damaged-before-its-checksum.md)
 - [What `collect` showed of partly lost records lacked the last packets](bugs/cluster/bug-partial-collect-lacks-packets.md)
+- [`peak_memory_bytes` left out whole guests](bugs/cluster/bug-peak-memory-left-out-guests.md)
 - [`no majority` hid why the hosts could not join](bugs/cluster/bug-reason-hid-why-hosts-were-refused.md)
 - [A recovery named hosts twice, and members as lost](bugs/cluster/bug-recovery-named-members-as-lost.md)
 - [A repair that had no room to mend a log hung the run](bugs/cluster/bug-repair-without-room-to-mend-hung.md)
@@ -381,6 +395,7 @@ This page is written by tools/index-journal.
 - [Beside a copy of one disk, nobody took a run over](bugs/files/bug-a-copied-disk-stopped-all-takeovers.md)
 - [A copy that was made in mid-run did not read](bugs/files/bug-a-copy-made-in-mid-run-did-not-read.md)
 - [A failed sync at a run's end was forgotten](bugs/files/bug-a-failed-sync-at-the-end-was-forgotten.md)
+- [A full disk took new names, and fallocate forgot a size](bugs/files/bug-a-full-disk-took-new-names.md)
 - [A disk that a `when` or a pick healed stayed stalled](bugs/files/bug-a-healed-disk-stayed-stalled.md)
 - [A hung mount under a large file held a run's ending for good](bugs/files/bug-a-hung-mount-held-the-ending.md)
 - [A kill lost a page that ext4 had zeroed in part](bugs/files/bug-a-kill-lost-a-partly-zeroed-page.md)
@@ -389,6 +404,7 @@ This page is written by tools/index-journal.
 - [Disks that lost only their last commit took back what was saved](bugs/files/bug-a-rollback-of-one-commit-went-unseen.md)
 - [A synchronous write that ended short was never synced](bugs/files/bug-a-short-synchronous-write-was-not-synced.md)
 - [A slow disk outlasted its `for`](bugs/files/bug-a-slow-disk-outlasted-its-for.md)
+- [A stalled disk held no process](bugs/files/bug-a-stalled-disk-held-no-process.md)
 - [A power loss took an `fallocate` that ext4 had committed](bugs/files/bug-a-synced-fallocate-was-lost.md)
 - [An old disk and an empty one saved a second history](bugs/files/bug-an-old-disk-and-an-empty-one-saved-a-second-history.md)
 - [Any sync saved other files' names](bugs/files/bug-any-sync-saved-all-names.md)
@@ -672,12 +688,14 @@ This page is written by tools/index-journal.
 - [A short transfer through a shallow queue was 15% quicker or 17% slower than Linux's](bugs/network/bug-short-transfers-through-shallow-queues.md)
 - [Single transfers through a shallow queue were up to 24% from Linux's](bugs/network/bug-single-transfers-differed-from-linux.md)
 - [A slow packet between workers stopped the skipping of time](bugs/network/bug-slow-packets-stop-the-skipping-of-time.md)
+- [TCP into a small receive buffer was too quick](bugs/network/bug-small-receive-buffers-were-too-quick.md)
 - [Some socket options were accepted and ignored](bugs/network/bug-socket-options-are-ignored.md)
 - [Splicing into a packet pipe lost bytes](bugs/network/bug-splice-made-packets.md)
 - [Stalled connections exhausted a guest's kernel and aborted its worker](bugs/network/bug-stalled-connections-exhaust-arena.md)
 - [A stand-in's skip overtook a packet between two other hosts](bugs/network/bug-stand-ins-skip-overtook-a-packet.md)
 - [A saved state refused a later cut under background traffic](bugs/network/bug-state-refused-a-cut-under-background.md)
 - [TCP was slower than Linux's on short paths with loss, and under reordering](bugs/network/bug-tcp-slow-on-short-or-reordering-paths.md)
+- [TCP was kinder than Linux to a full listener and a dead port, and deaf to a narrow path](bugs/network/bug-tcp-was-kinder-than-linux.md)
 - [The cluster's key reached guests through variables, and in encoded forms](bugs/network/bug-the-key-reached-guests-by-other-routes.md)
 - [A TTL of 64 or more never ran out](bugs/network/bug-the-usual-ttl-never-ran-out.md)
 - [A link that was turned before its program's first start ran the new program](bugs/network/bug-turned-link-runs-another-program.md)
@@ -687,6 +705,7 @@ This page is written by tools/index-journal.
 ## bugs/records
 
 - [A command outlived a crash, and was listed when it had not run](bugs/records/bug-a-command-outlived-a-crash-in-a-pause.md)
+- [A link's use in the last interval was too low, and its `ecn` was not kept](bugs/records/bug-a-links-last-interval-and-its-ecn.md)
 - [A name moved while another kill still held its guest](bugs/records/bug-a-name-moved-while-another-kill-held-its-guest.md)
 - [A new run from time 0 forgot the logs that were left](bugs/records/bug-a-new-run-from-time-0-forgot-the-logs.md)
 - [With `cpu: measured`, a slow results disk dropped records](bugs/records/bug-a-slow-results-disk-dropped-records.md)
@@ -744,6 +763,7 @@ This page is written by tools/index-journal.
 - [A later pick seemed to change a state's past](bugs/scenario/bug-a-later-pick-changed-a-states-past.md)
 - [A name moved to an address that its guest did not have](bugs/scenario/bug-a-name-moved-without-its-guest.md)
 - [A Shadow host's processes with one `start_time` raced](bugs/scenario/bug-a-shadow-hosts-processes-raced.md)
+- [A tar of a root file system was refused](bugs/scenario/bug-a-tar-of-a-root-file-system-was-refused.md)
 - [A volume's files stayed linked to the image's](bugs/scenario/bug-a-volume-stayed-linked-to-its-image.md)
 - [A name reached the wrong service, or none](bugs/scenario/bug-alias-reached-wrong-service.md)
 - [An event whose pick found nobody still did the rest](bugs/scenario/bug-an-empty-pick-left-the-rest-of-its-event.md)
@@ -836,6 +856,7 @@ This page is written by tools/index-journal.
 
 ## bugs/tests
 
+- [An updated Debian could not build simclock](bugs/tests/bug-an-updated-debian-could-not-build.md)
 - [A test waited 300 s for a library that was not built](bugs/tests/bug-test-waited-for-a-library-that-was-not-built.md)
 - [Tests shared the folder that pytest was started in](bugs/tests/bug-tests-shared-the-folder-they-were-started-in.md)
 - [Tests failed, or passed without their fault, when a run ended before it](bugs/tests/bug-tests-whose-runs-end-before-the-fault.md)
@@ -901,8 +922,10 @@ This page is written by tools/index-journal.
 - [A killed VM's kernel ran on, and tearing struck what was synced or never written](bugs/vm/bug-killed-vm-ran-on.md)
 - [A loop of `iretq` stopped a VM's clock](bugs/vm/bug-loop-of-iretq-held-a-vm.md)
 - [No VM started on a host with AMX](bugs/vm/bug-no-vm-started-on-hosts-with-amx.md)
+- [Old bytes in a VM's file that grew after a kill](bugs/vm/bug-old-bytes-in-a-file-that-grew-after-a-kill.md)
 - [One VM's trouble lost every guest's files](bugs/vm/bug-one-vm-lost-every-guests-files.md)
 - [Packets kept during a pause panicked a VM's kernel](bugs/vm/bug-packets-after-a-pause-panicked-a-vm.md)
+- [Root set a VM's clock back](bugs/vm/bug-root-set-a-vms-clock-back.md)
 - [A VM's urgent data was read in line, and three other options misled](bugs/vm/bug-urgent-data-was-read-in-line.md)
 - [A VM could not reach some addresses, and was not told of others](bugs/vm/bug-vm-addresses-differed.md)
 - [Each boot of a VM reset the mode and owner of its own folders](bugs/vm/bug-vm-boot-undid-a-synced-mode.md)
@@ -966,6 +989,7 @@ This page is written by tools/index-journal.
 - [The dropped promises, and the manual's contradictions](releases/dropped-promises-and-contradictions.md)
 - [The figures of 0.3.0 and 0.7.0](releases/earlier-figures.md)
 - [The speed and memory of single parts, up to 0.8.0](releases/figures-of-parts.md)
+- [What 0.13.0 left undone](releases/left-undone-at-0.13.0.md)
 - [The list of promises](releases/list-of-promises.md)
 - [Loosened checks, judged against their first forms](releases/loosened-checks-judged.md)
 - [Checking the promises from outside](releases/promise-checks.md)
@@ -974,5 +998,6 @@ This page is written by tools/index-journal.
 - [Tests changed in 0.10.0](releases/tests-changed-in-0.10.0.md)
 - [Tests changed in 0.11.0](releases/tests-changed-in-0.11.0.md)
 - [Tests changed in 0.12.0](releases/tests-changed-in-0.12.0.md)
+- [Tests changed in 0.14.0](releases/tests-changed-in-0.14.0.md)
 - [The tests that were changed for 0.7.0](releases/tests-changed-in-0.7.0.md)
 - [Winning back speed](releases/winning-back-speed.md)

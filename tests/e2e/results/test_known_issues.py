@@ -9,7 +9,8 @@ from support.harness import ROOT
 
 TESTS_OF = {
     "Unseen losses": ["a_report_that_an_event_takes_unseen_does_not_pass"],
-    "A file's lock": ["a_cached_write_waits_behind_a_direct_read_of_its_file"],
+    "Hard links": ["the_hosts_hard_links_are_one_file"],
+    "An uncovered append": ["it_uncovers_an_append_that_reached_the_disk_without_its_size"],
     "Wild pointers": [
         "a_wild_store_to_the_workers_data_faults",
         "a_vms_translations_and_command_line_are_out_of_reach",
@@ -28,7 +29,6 @@ TESTS_OF = {
     ],
     "Files": [
         "an_overwrite_shows_in_these_lent_pages_too",
-        "the_hosts_hard_links_are_one_file",
         "a_large_given_file_stops_counting_a_removed_name",
     ],
     "Mappings": [
@@ -37,9 +37,7 @@ TESTS_OF = {
         "mincore_shows_very_many_scattered_shared_pages_of_zeros",
         "these_uses_of_a_hole_in_memory_take_room",
     ],
-    "Background traffic": ["small_packets_catch_up_with_the_traffic_on_a_long_path"],
-    "ECN": ["a_links_line_gives_a_changed_ecn"],
-    "TTLs": ["the_usual_ttl_runs_out", "a_router_says_that_a_ttl_ran_out"],
+    "Routers' errors": ["a_router_says_that_a_ttl_ran_out"],
     "TCP": [
         "a_single_path_from_a_sender_with_the_usual_timer_slack",
         "a_transfer_whose_window_meets_the_edge_of_its_buffer",
@@ -48,7 +46,6 @@ TESTS_OF = {
     "Compose": [
         "a_service_with_tty_writes_to_a_terminal",
     ],
-    "Peak use": ["the_use_of_a_link_in_a_run_that_ends_amid_an_interval"],
     "A stuck VM": ["a_free_vm_that_reads_scattered_pages_at_random_is_not_called_stuck"],
     "Heavy damage": [
         "a_last_log_is_collected_however_much_of_it_is_damaged",
