@@ -437,6 +437,7 @@ This page is written by tools/index-journal.
 - [A folder that a service bound twice became two](bugs/files/bug-folder-bound-twice-split.md)
 - [A folder that a failed try had made was never synced into its parent](bugs/files/bug-folder-of-a-failed-try-was-never-synced.md)
 - [Deleting or truncating a large cached file took no time](bugs/files/bug-freeing-cached-pages-was-free.md)
+- [Further disks gave wrong times](bugs/files/bug-further-disks-gave-wrong-times.md)
 - [A half-cached read gave only an error](bugs/files/bug-half-cached-read-gave-only-an-error.md)
 - [A folder that was handed on lost files, or kept stale ones](bugs/files/bug-handed-on-folder-lost-covered-files.md)
 - [A write that was held up landed in the folder that had replaced its own](bugs/files/bug-held-up-write-reached-the-next-folder.md)
