@@ -117,7 +117,8 @@ TEST(ResultsDisk, ASyncThatFailsOnceTheHostsHaveEndedTheRunIsNotForgotten) {
 
 TEST(ResultsDisk, NoManifestNamesWhatABookmarkHasFailedToSync) {
   Tally struck;
-  for_each_seed(8, [&](uint64_t) {
+  // Only about one run in four has a bookmark that finds bytes to sync.
+  for_each_seed(32, [&](uint64_t) {
     Schedule schedule(2, 2);
     schedule.guests.intervals = 200;
     schedule.guests.time_for_interval = 100ms;

@@ -282,6 +282,7 @@ void Storm::keep_going() {
   for (int tries = 0; !await_saving() && !is_lost_ && !has_failed(); ++tries) {
     judge_standstill(chronicle_.ledger_on_disks());
     ASSERT_LT(tries, audit_.may_fork ? 4 : 1) << "the run has been resumed, and stands still again";
+    const bool had_ended = chronicle_.ledger_on_disks().outcome.has_value();
     const Command& command = resume_at(audit_.may_fork ? nullptr : pick_desk());
     const uint64_t commits = schedule_.count<Prune>();
     schedule_.run_until([&] { return !command.is_alive() || schedule_.count<Prune>() > commits; });
@@ -289,9 +290,9 @@ void Storm::keep_going() {
     if (await_saving()) {
       break;
     }
-    // Another history had ended already. The results have been checked as the command returned.
+    // The run, or another history of it, had ended already. The results have been checked as the command returned.
     if (command.summary.status == "completed") {
-      EXPECT_TRUE(audit_.may_fork && chronicle_.ledger_on_disks().outcome)
+      EXPECT_TRUE((had_ended || audit_.may_fork) && chronicle_.ledger_on_disks().outcome)
           << "`resume` completes a run that has no end";
       break;
     }
