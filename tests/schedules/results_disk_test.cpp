@@ -117,10 +117,10 @@ TEST(ResultsDisk, ASyncThatFailsOnceTheHostsHaveEndedTheRunIsNotForgotten) {
 
 TEST(ResultsDisk, NoManifestNamesWhatABookmarkHasFailedToSync) {
   Tally struck;
-  // Only about one run in four has a bookmark that finds bytes to sync.
-  for_each_seed(32, [&](uint64_t) {
+  for_each_seed(8, [&](uint64_t) {
     Schedule schedule(2, 2);
-    schedule.guests.intervals = 200;
+    // Bookmarks are seconds apart, and few of them find bytes to sync.
+    schedule.guests.intervals = 1000;
     schedule.guests.time_for_interval = 100ms;
     schedule.settings.checkpoint_every = 100ms;
     Command& run = schedule.run();
@@ -137,7 +137,9 @@ TEST(ResultsDisk, NoManifestNamesWhatABookmarkHasFailedToSync) {
              std::ranges::any_of(disk.files_under(records), is_that_tape);
     };
     const bool has_failed = schedule.finish(run).status != "completed";
-    struck += has_failed ? 1 : 0;
+    const bool has_landed = disk.syncs_to_fail == 0;
+    EXPECT_EQ(has_failed, has_landed);
+    struck += has_landed ? 1 : 0;
     schedule.end_faults();
     Command& last = has_failed ? schedule.resume(&run.machine) : run;
     schedule.expect_completed(last);
