@@ -29,6 +29,10 @@ using records::SavedRun;
 constexpr size_t kPortsInTable = 12;
 constexpr size_t kPortsInChart = 5;
 
+// A run may end just after an interval has begun, and over so short a time one packet would fill any link.
+constexpr Duration kLeastTimeToJudgeUse = 10ms;
+constexpr double kLeastBitsToJudgeUse = 10 * 8 * kEthernetMtu;
+
 uint64_t bits_of(uint64_t packets, uint64_t bytes) { return 8 * (bytes + packets * kLinkOverheadBytes); }
 
 // A quiet port is sampled only when its bytes add up to 1% of what an interval can carry. A sample below this may
@@ -96,7 +100,9 @@ class Samples {
     const Instant previous = std::min(start, std::exchange(sampled_until_[sample.port], end));
     // A packet counts in the interval in which it starts, so the sum can pass what the link could send.
     const auto use_of = [&](uint64_t bits, Instant from, Instant until) {
-      return std::min(static_cast<double>(bits) / capacity(sample.port, from, until), 1.0);
+      const double least = std::min(kLeastBitsToJudgeUse, capacity(sample.port, from, end));
+      const double room = capacity(sample.port, from, std::max(until, start + kLeastTimeToJudgeUse));
+      return std::min(static_cast<double>(bits) / std::max(room, least), 1.0);
     };
     const uint64_t bits = bits_of(sample.packets, sample.bytes);
     const bool has_gathered = use_of(bits, start, end) < kUseOfASampleThatGathered;
