@@ -709,6 +709,7 @@ This page is written by tools/index-journal.
 - [A link's use in the last interval was too low, and its `ecn` was not kept](bugs/records/bug-a-links-last-interval-and-its-ecn.md)
 - [A name moved while another kill still held its guest](bugs/records/bug-a-name-moved-while-another-kill-held-its-guest.md)
 - [A new run from time 0 forgot the logs that were left](bugs/records/bug-a-new-run-from-time-0-forgot-the-logs.md)
+- [A sliver of an interval showed a link as full](bugs/records/bug-a-sliver-of-an-interval-filled-a-link.md)
 - [With `cpu: measured`, a slow results disk dropped records](bugs/records/bug-a-slow-results-disk-dropped-records.md)
 - [The summary had the noise of a sum, and a check that of a mean](bugs/records/bug-a-summary-had-the-noise-of-a-sum.md)
 - [AIO ignored `RWF_APPEND`, so records overwrote each other](bugs/records/bug-aio-ignored-rwf-append.md)
@@ -901,6 +902,7 @@ This page is written by tools/index-journal.
 
 ## bugs/vm
 
+- [A second place hid a VM's folder from the results](bugs/vm/bug-a-second-place-hid-a-folder-from-the-results.md)
 - [A VM could not open its output to read as well](bugs/vm/bug-a-vm-could-not-open-its-output-to-read.md)
 - [A VM did not resolve a name with a final dot](bugs/vm/bug-a-vm-knew-no-final-dot.md)
 - [A VM's seccomp filter was told an address in the kernel](bugs/vm/bug-a-vms-filter-gets-a-kernel-address.md)

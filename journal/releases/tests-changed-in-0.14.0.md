@@ -48,3 +48,16 @@ The second excuses just the runs in which a real bug lay: [those that die before
 
 The drill got two more guests, five more events, a check, the step `swap` and three promises. Its earlier guests, events and limits are the same. With `other_rack` and `swap`, each seed draws other steps than in 0.13.0.
 Its new check that an outage meets a packet counted only `link_down`, and failed on seed 52002, whose packets all got `no_route`. It now counts both, and holds on that same record. No second model has judged this.
+
+## The last changes
+
+A further model, which wrote none of them, read these.
+
+| Change | Judgement |
+| --- | --- |
+| Seed 602306 of the storm failed with "`resume` completes a run that has no end". The run had ended, and a `resume --detach` had then died while taking it over again. The storm now accepts `completed` if the disks had the run's end before that `resume`. | As strict. Every `completed` still goes through the audit. |
+| The test of a bookmark's failed sync landed its fault in 2 of 8 seeds, and needs 4. The first mend ran 32 seeds for the same 4. | **Looser,** so it was taken back. The test now has its 8 seeds and a run five times as long, and also asserts that the run fails exactly when the fault lands. It lands in 4. |
+| Three cases of verdicts gained a `done` line or a `from`. Without those, each is inconclusive. | As strict under the new rule. |
+| The drill counts `no_route` as a packet that met the failed router. | As strict for an outage. A run need no longer have a `link_down`. |
+
+The tests that changed with disks, events, stalls and the network were judged as strict by the model that tried to break the disks. One new test of dense background traffic has a tolerance of 15%, which was chosen after measuring 11%.
