@@ -1003,4 +1003,5 @@ This page is written by tools/index-journal.
 - [Tests changed in 0.12.0](releases/tests-changed-in-0.12.0.md)
 - [Tests changed in 0.14.0](releases/tests-changed-in-0.14.0.md)
 - [The tests that were changed for 0.7.0](releases/tests-changed-in-0.7.0.md)
+- [What the fixes since 0.9.0 cost](releases/what-the-fixes-since-0.9.0-cost.md)
 - [Winning back speed](releases/winning-back-speed.md)

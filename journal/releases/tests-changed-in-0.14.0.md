@@ -61,3 +61,6 @@ A further model, which wrote none of them, read these.
 | The drill counts `no_route` as a packet that met the failed router. | As strict for an outage. A run need no longer have a `link_down`. |
 
 The tests that changed with disks, events, stalls and the network were judged as strict by the model that tried to break the disks. One new test of dense background traffic has a tolerance of 15%, which was chosen after measuring 11%.
+
+Tests in `results/test_results_paths.py` held `run` at its opening of `.reserve`, to catch it just after its first summary. The reserve now comes before the summary, so they hung. They now hold it at the next call after the summary,
+with the same assertions, and one more row holds it at the reserve.

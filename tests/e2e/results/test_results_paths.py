@@ -203,8 +203,9 @@ def test_a_run_that_is_killed_before_it_has_stored_anything_leaves_its_folder_to
     "call, pattern, last_made, on_cluster",
     [
         ("open", "*/records/run.json*", "guests", False),
-        ("open", "*/.reserve", "summary.json", False),
-        ("open", "*/.reserve", "summary.json", True),
+        ("open", "*/.reserve", "guests", False),
+        ("open", "*/records/replay*", "summary.json", False),
+        ("open", "*/records/replay*", "summary.json", True),
         ("write", "*/setup*", "hosts.json", False),
     ],
 )
@@ -263,7 +264,7 @@ def require_refusal(simclock, out, **hosts):
     ["records/run.json.mine", "agents/notes", "agents/host0/notes", "agents/host0/runs/other/vote", "usage.json/notes"],
 )
 def test_a_false_starts_folder_is_refused_if_it_has_a_file_of_the_users(simclock, name):
-    out = kill_at_start(simclock, "open", "*/.reserve", "summary.json", hosts=2).dir
+    out = kill_at_start(simclock, "open", "*/records/replay*", "summary.json", hosts=2).dir
     (out / name).parent.mkdir(parents=True, exist_ok=True)
     (out / name).write_text("mine")
     require_refusal(simclock, out)
@@ -323,7 +324,7 @@ def test_a_folder_whose_agents_have_lost_only_their_setup_is_refused(simclock):
 
 
 def test_the_folder_of_a_coordinator_that_is_only_held_up_at_its_start_is_refused(simclock):
-    out, fault = simclock.folder / "out", DiskFault(simclock).begin("open", "*/.reserve")
+    out, fault = simclock.folder / "out", DiskFault(simclock).begin("open", "*/records/replay*")
     first = Run(simclock, out, ["run", simclock.scenario_file(BRIEF), "--cores=1", "--out", out], fault.wrapper)
     wait_for(lambda: fault.has_struck and (out / "summary.json").exists(), "the call")
     assert "another simclock command" in simclock.run(BRIEF, out=out, status=2).said
