@@ -367,6 +367,7 @@ This page is written by tools/index-journal.
 - [Stop called a running run not running](bugs/cluster/bug-stop-called-a-running-run-not-running.md)
 - [Stop waited for a run that had been resumed](bugs/cluster/bug-stop-waited-for-the-next-term.md)
 - [The seeded schedules misjudged three things](bugs/cluster/bug-the-storm-misjudged-three-things.md)
+- [Three seeds of the storm still fail](bugs/cluster/bug-three-seeds-of-the-storm-still-fail.md)
 - [With `copies: 3`, three voters saved on two disks after a cut](bugs/cluster/bug-three-voters-saved-on-two.md)
 - [Tight disks cost more speed and checkpoints than they needed](bugs/cluster/bug-tight-disks-cost-speed-and-checkpoints.md)
 - [The summary claimed two copies too soon](bugs/cluster/bug-two-copies-were-claimed-too-soon.md)
