@@ -301,6 +301,7 @@ This page is written by tools/index-journal.
 - [One failed read deleted a host's vote and ledger](bugs/cluster/bug-failed-read-deleted-votes.md)
 - [A `resume` that failed could say that less was saved than its folder showed](bugs/cluster/bug-failed-resume-shows-more-than-is-saved.md)
 - [A failed `resume` left a false `copies`, and a killed one its folders](bugs/cluster/bug-failed-resumes-left-claims-and-folders.md)
+- [Four seeds of the storm still fail](bugs/cluster/bug-four-seeds-of-the-storm-still-fail.md)
 - [Generated code under `cpu: free` got the host's random numbers](bugs/cluster/bug-generated-code-saw-the-host.md)
 - [Guests were moved for speed as their run ended](bugs/cluster/bug-guests-moved-for-speed-as-the-run-ended.md)
 - [Guests stayed on the spares](bugs/cluster/bug-guests-stayed-on-spares.md)
@@ -367,7 +368,6 @@ This page is written by tools/index-journal.
 - [Stop called a running run not running](bugs/cluster/bug-stop-called-a-running-run-not-running.md)
 - [Stop waited for a run that had been resumed](bugs/cluster/bug-stop-waited-for-the-next-term.md)
 - [The seeded schedules misjudged three things](bugs/cluster/bug-the-storm-misjudged-three-things.md)
-- [Three seeds of the storm still fail](bugs/cluster/bug-three-seeds-of-the-storm-still-fail.md)
 - [With `copies: 3`, three voters saved on two disks after a cut](bugs/cluster/bug-three-voters-saved-on-two.md)
 - [Tight disks cost more speed and checkpoints than they needed](bugs/cluster/bug-tight-disks-cost-speed-and-checkpoints.md)
 - [The summary claimed two copies too soon](bugs/cluster/bug-two-copies-were-claimed-too-soon.md)
