@@ -33,6 +33,8 @@ constexpr size_t kPortsInChart = 5;
 constexpr Duration kLeastTimeToJudgeUse = 10ms;
 constexpr double kLeastBitsToJudgeUse = 10 * 8 * kEthernetMtu;
 
+constexpr double kLeastUseThatShows = 0.001;
+
 uint64_t bits_of(uint64_t packets, uint64_t bytes) { return 8 * (bytes + packets * kLinkOverheadBytes); }
 
 // A quiet port is sampled only when its bytes add up to 1% of what an interval can carry. A sample below this may
@@ -112,7 +114,10 @@ class Samples {
                            ? use_of(bits - std::min(bits, replayed_[sample.port].bits_after_end), from, limit_)
                        : has_gathered || start < limit_ ? use_of(bits, from, end)
                                                         : 0;
-    take_({sample.port, from, start, {sample.packets, sample.bytes, sample.drops, sample.peak_queue_bytes, use}});
+    take_({sample.port,
+           from,
+           start,
+           {sample.packets, sample.bytes, sample.drops, sample.peak_queue_bytes, use, sample.peak_wait}});
     if (background_.ports().contains(sample.port)) {
       add_background(sample.port, start, start, use);
     }
@@ -182,11 +187,44 @@ std::vector<PortId> top_ports(const std::vector<PortTotals>& ports, Worth worth)
   return top;
 }
 
-// A queue's size does not tell the waits, since a link's bandwidth may change, and background traffic takes a part of
-// it.
+// The samples of the last interval include what the ports did after the end, with the packets that were still in
+// flight. Only a replay of the whole trace tells where those were, so it is made only if they could show in some port's
+// use.
+bool end_could_show_in_use(const SavedRun& run, const std::vector<PortTotals>& none) {
+  const Instant limit = run.manifest.limit();
+  const int64_t last = records::interval_of(limit);
+  if (records::start_of(last) == limit) {
+    return false;
+  }
+  uint64_t in_flight = 0;
+  const records::Filter tail{.from = records::start_of(std::max<int64_t>(last - run.manifest.lag - 1, 0)),
+                             .fates = {Fate::kInFlight}};
+  records::for_each_packet_batch(run, {.filter = tail}, [&](std::span<const records::ShownPacket> packets) {
+    for (const records::ShownPacket& packet : packets) {
+      in_flight += bits_of(1, packet.size);
+    }
+  });
+  const auto last_uses = [&](const std::vector<PortTotals>& after_end) {
+    std::vector<double> uses(none.size());
+    Samples::for_each(run, after_end, [&](const Sample& sample) {
+      if (sample.last_interval == records::start_of(last)) {
+        uses[sample.port] = std::max(uses[sample.port], sample.totals.peak_use);
+      }
+    });
+    return uses;
+  };
+  return in_flight > 0 &&
+         !std::ranges::equal(last_uses(none),
+                             last_uses(std::vector(none.size(), PortTotals{.bits_after_end = in_flight})),
+                             [](double most, double least) { return most - least < kLeastUseThatShows; });
+}
+
+// Earlier records lack the waits. A queue's size does not tell them, since a link's bandwidth may change, and
+// background traffic takes a part of it.
 std::vector<PortTotals> replayed_figures(const SavedRun& run) {
   std::vector<PortTotals> ports(PortNumbering(run.scenario).count());
-  if (run.scenario.trace == scenario::TraceLevel::kOff) {
+  if (run.scenario.trace == scenario::TraceLevel::kOff ||
+      (run.segment_version() >= records::kVersionWithPeakWaits && !end_could_show_in_use(run, ports))) {
     return ports;
   }
   const Instant limit = run.manifest.limit();
@@ -224,6 +262,7 @@ void PortTotals::add(const PortTotals& other) {
   drops += other.drops;
   peak_queue_bytes = std::max(peak_queue_bytes, other.peak_queue_bytes);
   peak_use = std::max(peak_use, other.peak_use);
+  peak_wait = std::max(peak_wait, other.peak_wait);
 }
 
 std::vector<PortTotals> port_totals(const SavedRun& run) {

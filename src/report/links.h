@@ -15,9 +15,9 @@ struct PortTotals {
   uint64_t drops = 0;
   uint64_t peak_queue_bytes = 0;
   double peak_use = 0;  // The share of its bandwidth that it used in its busiest interval, with background traffic.
-  // These two come from a replay of the trace, and `add` leaves them.
   Duration peak_wait{};
-  uint64_t bits_after_end = 0;  // Of packets that began to leave after the run's end, but in its last interval.
+  // Of packets that began to leave after the run's end, but in its last interval. `add` leaves it.
+  uint64_t bits_after_end = 0;
 
   void add(const PortTotals& other);
 };

@@ -102,6 +102,7 @@ class Forwarder {
   struct Trouble {
     uint32_t peak_queue_bytes = 0;
     bool is_sampled = false;  // Or due to be, in the interval of its last packet.
+    Duration peak_wait{};
   };
   using Event = PortEvent;
 

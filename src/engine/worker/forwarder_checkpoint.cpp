@@ -58,7 +58,8 @@ void Forwarder::restore(const ForwarderState& state) {
       ports_[local].packets = sample.packets;
       ports_[local].bytes = sample.bytes;
       // A port that has a sample in its present interval has nothing left over.
-      troubles_[local] = {sample.peak_queue_bytes, sample.packets == 0 && sample.peak_queue_bytes == 0};
+      troubles_[local] = {sample.peak_queue_bytes, sample.packets == 0 && sample.peak_queue_bytes == 0,
+                          sample.peak_wait};
       last_joined_[local] = records::start_of(sample.shift);
     }
   }

@@ -20,12 +20,12 @@ void Forwarder::touch(LocalPort& port) {
 }
 
 records::PortSample Forwarder::sample_of(uint32_t local) const {
-  return {ports_[local].id,
-          ports_[local].packets,
-          0,
-          troubles_[local].peak_queue_bytes,
-          ports_[local].bytes,
-          records::interval_of(last_joined_[local])};
+  return {.port = ports_[local].id,
+          .packets = ports_[local].packets,
+          .peak_queue_bytes = troubles_[local].peak_queue_bytes,
+          .bytes = ports_[local].bytes,
+          .shift = records::interval_of(last_joined_[local]),
+          .peak_wait = troubles_[local].peak_wait};
 }
 
 void Forwarder::count(uint32_t local, uint32_t size, Instant joined, Instant left, bool is_dropped) {
@@ -36,6 +36,7 @@ void Forwarder::count(uint32_t local, uint32_t size, Instant joined, Instant lef
   if (is_present && waited == 0 && !is_dropped) {
     ++port.packets;
     port.bytes += size;
+    troubles_[local].peak_wait = std::max(troubles_[local].peak_wait, left - joined);
     return;
   }
   troubles_[local].is_sampled = true;  // Or what it has carried so far might be shown after this packet.
@@ -45,7 +46,8 @@ void Forwarder::count(uint32_t local, uint32_t size, Instant joined, Instant lef
                       .bytes = size,
                       .shift = interval,
                       .intervals_waited = waited,
-                      .drop_time = is_dropped ? left - records::start_of(interval) : -1ns});
+                      .drop_time = is_dropped ? left - records::start_of(interval) : -1ns,
+                      .peak_wait = left - joined});
 }
 
 void Forwarder::take_sample(uint32_t local) {
@@ -115,6 +117,7 @@ void Forwarder::record_samples(records::Recorder& recorder, Instant interval) {
       sample.packets += next->packets;
       sample.bytes += next->bytes;
       sample.peak_queue_bytes = std::max(sample.peak_queue_bytes, next->peak_queue_bytes);
+      sample.peak_wait = std::max(sample.peak_wait, next->peak_wait);
     }
     sample.shift -= records::interval_of(interval);
     recorder.port(sample);

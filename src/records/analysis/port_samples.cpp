@@ -49,8 +49,12 @@ class Joiner final : public RecordVisitor {
         return;
       }
       PortSample& sum = waiting_[own][sample.port];
-      sum = {sample.port, sum.packets + sample.packets, sum.drops + sample.drops,
-             std::max(sum.peak_queue_bytes, sample.peak_queue_bytes), sum.bytes + sample.bytes};
+      sum = {.port = sample.port,
+             .packets = sum.packets + sample.packets,
+             .drops = sum.drops + sample.drops,
+             .peak_queue_bytes = std::max(sum.peak_queue_bytes, sample.peak_queue_bytes),
+             .bytes = sum.bytes + sample.bytes,
+             .peak_wait = std::max(sum.peak_wait, recorded.peak_wait)};
     }
   }
 

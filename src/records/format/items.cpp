@@ -50,6 +50,7 @@ void ItemCoder::write(const PortSample& sample, ColumnWriters& columns) {
   columns[kPortDrops].number(sample.drops);
   columns[kPortQueues].number(sample.intervals_waited);
   columns[kPortDrops].signed_number(sample.drop_time.count());
+  columns[kPortQueues].number(sample.peak_wait.count());
 }
 
 PortSample ItemCoder::read_port_sample(uint32_t version, ColumnReaders& columns) {
@@ -65,6 +66,9 @@ PortSample ItemCoder::read_port_sample(uint32_t version, ColumnReaders& columns)
   if (version >= kVersionWithTimedDrops) {
     sample.intervals_waited = static_cast<int64_t>(columns[kPortQueues].number_below(kNoInterval));
     sample.drop_time = Duration{columns[kPortDrops].signed_number()};
+  }
+  if (version >= kVersionWithPeakWaits) {
+    sample.peak_wait = Duration{columns[kPortQueues].number_below(kNever.time_since_epoch().count())};
   }
   return sample;
 }

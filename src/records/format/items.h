@@ -37,6 +37,7 @@ struct PortSample {
   int64_t intervals_waited = 0;  // Its packets joined the queue so many before that.
   // If not negative, it is of one packet alone, which was dropped this long into the interval.
   Duration drop_time{-1};
+  Duration peak_wait{};  // The longest that any of its packets had been in the queue.
 };
 
 // What one guest used in an interval, with its levels at the end.

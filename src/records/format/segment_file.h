@@ -30,7 +30,9 @@ inline constexpr uint32_t kVersionWithHeldPackets = 8;
 inline constexpr uint32_t kVersionWithTimedDrops = 9;
 // A guest with several disks has a sample of usage for each.
 inline constexpr uint32_t kVersionWithDisks = 10;
-inline constexpr uint32_t kSegmentVersion = kVersionWithDisks;
+// A port's sample has its longest wait.
+inline constexpr uint32_t kVersionWithPeakWaits = 11;
+inline constexpr uint32_t kSegmentVersion = kVersionWithPeakWaits;
 
 struct SegmentHeader {
   static constexpr std::array<char, 8> kMagic = {'S', 'I', 'M', 'C', 'L', 'O', 'C', 'K'};

@@ -3,7 +3,9 @@
 Set SIMCLOCK_NETWORKS to try more networks than the usual few dozen.
 """
 
+import json
 import os
+import re
 from collections import Counter
 from dataclasses import astuple
 from operator import itemgetter
@@ -51,6 +53,17 @@ def check_against_the_model(simclock, drawn, run):
     run.verify()
 
 
+def check_peak_waits(simclock, run):
+    """The report takes them from the ports' samples, and the hops come from a replay of the trace."""
+    simclock("report", run.dir)
+    links = json.loads(re.search(r'id="data">(.*?)</script>', (run.dir / "report.html").read_text())[1])["links"]
+    longest = Counter()
+    for hop in run.trace(format="hops"):
+        longest[hop["from"], hop["to"]] = max(longest[hop["from"], hop["to"]], hop["queued_ns"])
+    shown = {(port["from"], port["to"]): round(port["peak_wait"] * 1e9) for port in links["busiest"] + links["deepest"]}
+    assert any(shown.values()) and shown == {port: longest[port] for port in shown}
+
+
 @pytest.mark.parametrize("seed", range(NETWORKS))
 def test_process_guests_on_any_number_of_hosts(simclock, bursts, seed):
     drawn = DrawnNetwork(seed)
@@ -59,6 +72,7 @@ def test_process_guests_on_any_number_of_hosts(simclock, bursts, seed):
     spread = simclock.run(drawn.scenario(bursts), hosts=(2, 3, 5)[seed % 3], cores=1)
     assert spread.digest == alone.digest
     assert spread.trace(format="links") == alone.trace(format="links")
+    check_peak_waits(simclock, spread)
 
 
 @pytest.mark.usefixtures("vm_kernel")
@@ -72,7 +86,9 @@ def test_vms(simclock, bursts, seed):
 def test_a_recovery_changes_nothing(simclock, bursts, seed):
     scenario = DrawnNetwork(20_000 + seed).scenario(bursts)
     plain = simclock.run(scenario, cores=1)
-    assert simclock.check_crash_changes_nothing(scenario, plain).trace() == plain.trace()
+    crashed = simclock.check_crash_changes_nothing(scenario, plain)
+    assert crashed.trace() == plain.trace()
+    check_peak_waits(simclock, crashed)
 
 
 @pytest.mark.parametrize("seed", range(NETWORKS // 4))
