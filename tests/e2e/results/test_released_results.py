@@ -4,8 +4,8 @@ Each folder of `tests/samples` has the results of its scenario as one release sa
 `format-1-agents-2` from 0.2.0 and `format-1-agents-3` from 0.3.0, as is the one that names 0.3.0's commit, from a clean
 build of it. `format-1-agents-4` is from 0.4.0, `format-1-agents-4-parity` from 0.5.0, `format-1-agents-4-segments-4`
 from 0.6.0, `format-1-agents-5` from 0.7.0, `format-1-agents-6` from 0.8.0, `format-1-agents-6-segments-7` from 0.9.0,
-`format-1-agents-7` from 0.10.0, `format-1-agents-8` from 0.11.0, `format-1-agents-9` from 0.12.0 and
-`format-1-agents-9-halts` from 0.13.0.
+`format-1-agents-7` from 0.10.0, `format-1-agents-8` from 0.11.0, `format-1-agents-9` from 0.12.0,
+`format-1-agents-9-halts` from 0.13.0 and `format-1-agents-10` from 0.14.0. save_sample.py makes the next one.
 `full` has `trace: full`, and `recovered` has headers only and a host crash.
 `expected` is what that release printed from them. `uncollected` has runs as the hosts' disks held them, without the
 guests' checkpoints, and `stopped` has a detached one. `passed`, `failed` and `study` are of `judged.yaml`, and `silent`
@@ -19,7 +19,7 @@ import shutil
 import pytest
 
 from support.harness import wait_for
-from support.releases import RELEASED, WITH_VERDICTS, as_before_0_4_0, without_votes
+from support.releases import OF_0_14_0, RELEASED, WITH_VERDICTS, as_before_0_4_0, without_votes
 
 
 @pytest.fixture(params=sorted(folder.name for folder in RELEASED.iterdir()))
@@ -219,6 +219,7 @@ def test_a_guest_that_moved_keeps_its_addresses_and_its_name(simclock):
 def test_a_run_keeps_the_verdict_that_its_release_gave(simclock, tmp_path, old, run, verdict):
     folder = shutil.copytree(RELEASED / old / run, tmp_path / run)
     before = json.loads((folder / "summary.json").read_text())
+    verdict = "inconclusive" if (old, run) == (OF_0_14_0, "silent") else verdict
     assert before["verdict"] == verdict and before["digest"] in simclock("verify", folder).stdout
     next(folder.glob("records/*.tape")).unlink()
     simclock("collect", folder)
