@@ -1,5 +1,8 @@
 #pragma once
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <ctime>
 
 #include "base/time.h"
@@ -10,6 +13,13 @@ namespace simclock {
 inline WallTime coarse_wall_time() {
   timespec now{};
   clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
+  return WallTime{std::chrono::seconds{now.tv_sec} + Duration{now.tv_nsec}};
+}
+
+// The C library's would use `rdtsc`, which traps in a worker.
+inline WallTime exact_wall_time() {
+  timespec now{};
+  syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
   return WallTime{std::chrono::seconds{now.tv_sec} + Duration{now.tv_nsec}};
 }
 

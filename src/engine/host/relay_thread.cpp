@@ -60,6 +60,7 @@ RelayThread::RelayThread(const HostJob& job, Exchange& exchange, const FileDescr
       beat_(job.beat),
       is_mute_(job.replays_from && job.hold_at != kNever),
       keeps_traffic_(job.most_kept_bytes() > 0) {
+  steps_.open("relay" + std::to_string(job.host), job.host, job.restore ? job.restore->at : kStart);
   watch(EPOLL_CTL_ADD, kBell, EPOLLIN | EPOLLET);
   for (auto& given : links) {
     links_[given.first].line = std::move(given.second);
@@ -199,6 +200,7 @@ void RelayThread::send(uint32_t host, ByteView message) {
   if (link.is_broken) {
     return;
   }
+  steps_.add(Step::Kind::kSent, host, std::ssize(message));
   link.line->send(message);
   weigh(message);
   messages_sent_ += message.empty() ? 0 : 1;
@@ -226,6 +228,7 @@ void RelayThread::ask_peers_to_hold(bool hold) {
 }
 
 void RelayThread::post(uint32_t host, ByteView message) {
+  steps_.add(Step::Kind::kHeard, host, std::ssize(message));
   Link& link = links_.at(host);
   if (message.empty()) {
     link.silent_beats = 0;

@@ -94,6 +94,7 @@ class RelayThread {
   std::atomic<bool> stopping_{false};
   std::atomic<uint64_t> messages_sent_{0};
   std::atomic<pid_t> thread_id_{0};
+  StepLog steps_;
   std::thread thread_;
 };
 

@@ -74,6 +74,13 @@ const Common& read_job() {
   return CommonHeap::make_once<Common>(FileDescriptor(kJobFile), [&] { return Common(encoded); });
 }
 
+void begin_step_log(const HostJob& job, const Lookaheads& lookaheads, WorkerId id) {
+  workers_steps.open(fmt::format("worker{}", id), job.host, job.restore ? job.restore->at : kStart);
+  for (WorkerId other = 0; other < job.plan.workers.size(); ++other) {
+    workers_steps.add(Step::Kind::kLookahead, other, lookaheads.between(other, id).least().count());
+  }
+}
+
 [[noreturn]] void simulate(WorkerId id, AgentLine& agent, const PrepareGuests& prepare_guests) {
   const SharedTask task{FileDescriptor(kTaskMemory)};
   current_task = &task.cell();
@@ -93,6 +100,7 @@ const Common& read_job() {
   Worker worker({world, job.plan, layout, id, job.restore, job.hold_at, job.stop_at, job.replays_from.value_or(0)},
                 exchange, agent, make_guest);
   malloc_trim(0);
+  begin_step_log(job, layout.lookahead, id);
   *current_task = Task::kKeepingStep;
   worker.run();
   *current_task = Task::kFinishing;

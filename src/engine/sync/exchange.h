@@ -12,6 +12,7 @@
 #include "engine/sync/core_scheduler.h"
 #include "engine/sync/ring.h"
 #include "engine/sync/sighting_board.h"
+#include "engine/sync/step_log.h"
 
 namespace simclock::engine {
 
@@ -131,6 +132,7 @@ class Exchange {
   template <class WhileFull>
   void send(LocalIndex from, LocalIndex to, ByteView packet, WhileFull while_full) {
     for (uint32_t attempt = 0; !ring(from, to).try_push(packet); ++attempt) {
+      const LoggedStep step(Step::Kind::kRingFull);
       desks_[from].beat();
       call_urgently(to);
       while_full();

@@ -48,6 +48,7 @@ void SegmentCutter::begin(Instant end) {
 
 void SegmentCutter::record_interval(Instant end) {
   const Doing doing(Task::kRecords);
+  const LoggedStep step(Step::Kind::kRecords);
   entered_ = interval_ < end && guests_.record_usage(std::min(interval_end(), end)) && interval_end() < end;
   forwarder_.sample_busy_ports();
   forwarder_.record_samples(recorder_, interval_);
@@ -81,6 +82,7 @@ void SegmentCutter::date_sightings() {
 
 void SegmentCutter::cut() {
   const Doing doing(Task::kRecords);
+  const LoggedStep step(Step::Kind::kRecords);
   date_sightings();
   agent_.report(Recorded{worker_, recorder_.take_segment(interval_), std::exchange(sightings_, {})});
   cut_until_ = interval_;
