@@ -6,9 +6,11 @@
 #include <span>
 
 #include "base/prefetch.h"
-#include "engine/worker/event_queue.h"
+#include "network/event_queue.h"
 
 namespace simclock::engine {
+
+using network::PortEvent;
 
 // One stage's events. The next few can be drawn out in order ahead of their turn, so that their memory is fetched in
 // time.
@@ -56,7 +58,7 @@ class StageQueue {
  private:
   size_t first_ = 0;
   size_t end_ = 0;
-  EventQueue waiting_;
+  network::EventQueue waiting_;
   std::array<PortEvent, kMostDrawn> drawn_;
 };
 

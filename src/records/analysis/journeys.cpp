@@ -1,11 +1,13 @@
 #include "records/analysis/journeys.h"
 
 #include <netinet/ip.h>
+#include <tbb/parallel_for.h>
 
 #include <deque>
-#include <queue>
 #include <set>
 
+#include "base/prefetch.h"
+#include "network/event_queue.h"
 #include "network/flow_hash.h"
 #include "network/partitions.h"
 #include "network/port.h"
@@ -73,34 +75,32 @@ class Replay {
         earlier_ports_(settles_at_once_ ? numbering_.count() : 0) {}
 
   void send(std::span<const ShownPacket> packets) {
+    ways_.resize(packets.size());
+    tbb::parallel_for(size_t{0}, packets.size(), [&](size_t index) { ways_[index] = usual_way_of(packets[index]); });
     std::vector<const ShownPacket*> burst;
     for (size_t next = 0; next < packets.size(); burst.clear()) {
       const ShownPacket& first = packets[next];
       for (; next < packets.size() && packets[next].sent == first.sent && packets[next].source == first.source;
            ++next) {
-        require(packets[next].bytes.size() >= kIpHeaderBytes && packets[next].size <= kLargestMtu,
-                "a packet has an impossible size");
         burst.push_back(&packets[next]);
       }
       put_in_sending_order(burst);
       run_until(first.sent);
       const bool is_guessed = lacks_turns_ && !ids_tell_order(burst);
-      for (const ShownPacket* packet : burst) {
-        launch(*packet, is_guessed);
+      for (uint32_t turn = 0; const ShownPacket* packet : burst) {
+        launch(*packet, ways_[packet - packets.data()], turn++, is_guessed);
       }
     }
   }
 
   void run_until(Instant until) {
     for (;;) {
-      const Instant next_move = moving_.empty() ? Instant::max() : moving_.top().at;
+      const Instant next_move = moving_.next_due();
       if (!alarms_.empty() && alarms_.begin()->first <= std::min(until, next_move)) {
         const auto [at, id] = alarms_.extract(alarms_.begin()).value();
         release(id, at);
-      } else if (next_move <= until) {
-        const Moving packet = moving_.top();
-        moving_.pop();
-        cross(packet);
+      } else if (next_move <= until && next_move != kNever) {
+        cross(static_cast<Moving&>(*moving_.pop().packet));
       } else {
         break;
       }
@@ -115,27 +115,43 @@ class Replay {
     Journey journey;
     bool has_ended = false;
   };
-  struct Moving {
-    Instant at;
-    PortId came_from;
-    GuestId source;
-    Instant sent;
-    uint64_t number;  // In the order of sending.
-    Duration waited;
-    GuestId destination;
-    uint32_t flow;
-    uint16_t size;
-    Followed* followed;
+  // A packet's first ports after its uplink, while all links are up. Finding them is much of the work, and needs no
+  // order.
+  struct Way {
+    uint32_t flow = 0;
+    uint8_t next = 0;
+    uint8_t end = 0;
+    std::array<PortId, 22> ports{};
+  };
+  struct Moving : network::Transit {
+    Followed* followed = nullptr;
+    GuestId receiver = 0;
     std::optional<PortId> expires_at;
     Fate expires_as = Fate::kTtlExpired;
     network::Trail trail;
     std::optional<network::PacketPorts> ports;
-
-    // As network::Transit::tie_order.
-    bool operator>(const Moving& other) const {
-      return std::tie(at, came_from, source, number) > std::tie(other.at, other.came_from, other.source, other.number);
-    }
+    Way way;
   };
+
+  // Nothing if the router has no route in that state.
+  [[nodiscard]] std::optional<PortId> next_port(PortId came_from, network::StateId state, GuestId receiver,
+                                                uint32_t flow) const {
+    const scenario::RouterId router = numbering_.far_router(came_from);
+    if (!states_.connects(state, router, scenario_.guests[receiver].router)) {
+      return std::nullopt;
+    }
+    const auto choices = routes_.choices(router, state, order_.ranks[receiver]);
+    return choices[network::choose_port(router, flow, choices.size())];
+  }
+
+  [[nodiscard]] Way usual_way_of(const ShownPacket& packet) const {
+    require(packet.bytes.size() >= kIpHeaderBytes && packet.size <= kLargestMtu, "a packet has an impossible size");
+    Way way{.flow = network::flow_hash(packet.bytes, scenario_.seed)};
+    for (PortId last = numbering_.uplink(packet.source); way.end < way.ports.size() && !numbering_.is_downlink(last);) {
+      last = way.ports[way.end++] = next_port(last, network::kAllLinksUp, packet.destination, way.flow).value();
+    }
+    return way;
+  }
 
   network::Port& port(PortId id) {
     if (!ports_[id]) {
@@ -152,11 +168,17 @@ class Replay {
     return *ports_[id];
   }
 
-  void launch(const ShownPacket& sent, bool turn_is_guessed) {
+  void launch(const ShownPacket& sent, const Way& way, uint32_t turn, bool turn_is_guessed) {
     const PortId id = numbering_.uplink(sent.source);
-    Moving packet{sent.sent,   id,     sent.source,      sent.sent,
-                  launched_++, 0ns,    sent.destination, network::flow_hash(sent.bytes, scenario_.seed),
-                  sent.size,   nullptr};
+    if (unused_.empty()) {
+      unused_.push_back(&packets_.emplace_back());
+    }
+    Moving& packet = *unused_.back();
+    unused_.pop_back();
+    packet = {
+        {.at = sent.sent, .sent = sent.sent, .turn = turn, .came_from = id, .source = sent.source, .size = sent.size}};
+    packet.receiver = sent.destination;
+    packet.way = way;
     packet.ports = network::ports_of(sent.bytes);
     // Before version 5, a packet that had a route was recorded as having none if its TTL ran out.
     if (sent.fate == Fate::kTtlExpired || (sent.fate == Fate::kNoRoute && settles_at_once_ && !lacks_turns_)) {
@@ -178,31 +200,38 @@ class Replay {
 
   [[nodiscard]] bool has_route(const Moving& packet) {
     return states_.connects(routes_for(packet), numbering_.far_router(packet.came_from),
-                            scenario_.guests[packet.destination].router);
+                            scenario_.guests[packet.receiver].router);
   }
 
-  void cross(const Moving& packet) {
-    if (!has_route(packet)) {
+  void cross(Moving& packet) {
+    Way& way = packet.way;
+    const network::StateId state = routes_for(packet);
+    if (state != network::kAllLinksUp) {
+      way.end = 0;
+    }
+    const std::optional<PortId> next =
+        way.next < way.end ? way.ports[way.next++] : next_port(packet.came_from, state, packet.receiver, way.flow);
+    if (!next) {
       return end(packet, {.fate = Fate::kNoRoute});
     }
-    const scenario::RouterId router = numbering_.far_router(packet.came_from);
-    const auto choices = routes_.choices(router, routes_for(packet), order_.ranks[packet.destination]);
-    const PortId id = choices[network::choose_port(router, packet.flow, choices.size())];
+    const PortId id = *next;
     id == packet.expires_at ? go_on(packet, id, {.fate = packet.expires_as, .left = packet.at}) : join(packet, id);
   }
 
-  void join(Moving packet, PortId id) {
+  void join(Moving& packet, PortId id) {
     if (settles_at_once_) {
       if (!earlier_ports_[id]) {
         earlier_ports_[id] = std::make_unique<earlier::Port>(scenario_, history_, decisions_, id, lacks_turns_);
       }
       return go_on(packet, id, earlier_ports_[id]->send(packet.at, packet.sent, packet.size));
     }
-    release(id, packet.at);
+    if (!port(id).is_clear_at(packet.at)) {
+      release(id, packet.at);
+    }
     const network::Port::Outcome outcome =
         port(id).send(packet.at, std::span(blank_).first(packet.size), packet.came_from, history_, id, &packet.trail);
     if (outcome.is_held()) {
-      held_[id].push_back(packet);
+      held_[id].push_back(&packet);
       alarms_.emplace(port(id).next_release(), id);
     } else {
       go_on(packet, id, outcome);
@@ -211,7 +240,7 @@ class Replay {
 
   void release(PortId id, Instant now) {
     while (const auto outcome = port(id).release(now, end_)) {
-      go_on(held_[id].front(), id, *outcome);
+      go_on(*held_[id].front(), id, *outcome);
       held_[id].pop_front();
     }
     if (const Instant next = port(id).next_release(); next != kNever) {
@@ -227,12 +256,12 @@ class Replay {
       return Fate::kNoRoute;
     }
     const Instant judged_at = settles_at_once_ ? packet.sent : packet.sent + packet.waited;
-    return (is_first || is_last) && partitions_.separate(packet.source, packet.destination, packet.ports, judged_at)
+    return (is_first || is_last) && partitions_.separate(packet.source, packet.receiver, packet.ports, judged_at)
                ? Fate::kPartition
                : fate;
   }
 
-  void go_on(Moving packet, PortId id, network::Port::Outcome outcome) {
+  void go_on(Moving& packet, PortId id, network::Port::Outcome outcome) {
     packet.waited += outcome.left - packet.at;
     outcome.fate = fate_at(id, packet, outcome.fate);
     const bool arrived = outcome.fate == Fate::kDelivered;
@@ -243,13 +272,16 @@ class Replay {
     if (arrived && !numbering_.is_downlink(id)) {
       packet.at = outcome.arrival;
       packet.came_from = id;
-      moving_.push(packet);
+      moving_.push({.due = packet.at, .packet = &packet, .came_from = id, .bytes_to_fetch = sizeof packet});
+      if (packet.way.next < packet.way.end) {
+        prefetch(ports_[packet.way.ports[packet.way.next]]);
+      }
     } else {
       end(packet, outcome);
     }
   }
 
-  static void end(const Moving& packet, const network::Port::Outcome& outcome) {
+  void end(Moving& packet, const network::Port::Outcome& outcome) {
     const bool arrived = outcome.fate == Fate::kDelivered;
     if (packet.followed != nullptr) {
       const ShownPacket& traced = packet.followed->journey.packet;
@@ -259,6 +291,7 @@ class Replay {
                                                                         : end_is_untold || traced.fate == outcome.fate;
       packet.followed->has_ended = true;
     }
+    unused_.push_back(&packet);
   }
 
   const scenario::Scenario& scenario_;
@@ -280,10 +313,12 @@ class Replay {
   network::RouteTable routes_;
   std::vector<std::optional<network::Port>> ports_;
   std::vector<std::unique_ptr<earlier::Port>> earlier_ports_;
-  std::map<PortId, std::deque<Moving>> held_;
+  std::map<PortId, std::deque<Moving*>> held_;
   std::set<std::pair<Instant, PortId>> alarms_;
-  uint64_t launched_ = 0;
-  std::priority_queue<Moving, std::vector<Moving>, std::greater<>> moving_;
+  std::vector<Way> ways_;  // Of the batch that is being sent.
+  std::deque<Moving> packets_;
+  std::vector<Moving*> unused_;
+  network::EventQueue moving_;
   std::deque<Followed> followed_;
   std::array<uint8_t, kLargestMtu> blank_{};
 };

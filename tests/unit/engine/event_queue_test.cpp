@@ -1,4 +1,4 @@
-#include "engine/worker/event_queue.h"
+#include "network/event_queue.h"
 
 #include <gtest/gtest.h>
 
@@ -10,6 +10,8 @@
 
 namespace simclock::engine {
 namespace {
+
+using network::EventQueue;
 
 auto rank_of(const PortEvent& event) { return std::tuple_cat(std::tuple{event.due}, event.packet->tie_order()); }
 

@@ -9,15 +9,15 @@
 #include "base/min_heap.h"
 #include "network/transit.h"
 
-namespace simclock::engine {
+namespace simclock::network {
 
 // A packet that is due at one of a worker's ports.
 struct PortEvent {
   Instant due;
-  network::Transit* packet = nullptr;
+  Transit* packet = nullptr;
   uint32_t local = 0;
-  network::PortId came_from = 0;  // The packet's, so that ties are settled without a visit to it.
-  uint32_t bytes_to_fetch = 0;    // Of the packet, shortly before its turn.
+  PortId came_from = 0;         // The packet's, so that ties are settled without a visit to it.
+  uint32_t bytes_to_fetch = 0;  // Of the packet, shortly before its turn.
 };
 
 // Written so that the only branch is one that is hardly ever taken.
@@ -103,4 +103,4 @@ class EventQueue {
   std::vector<PortEvent> half_sorted_;
 };
 
-}  // namespace simclock::engine
+}  // namespace simclock::network

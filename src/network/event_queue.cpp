@@ -1,4 +1,4 @@
-#include "engine/worker/event_queue.h"
+#include "network/event_queue.h"
 
 #include <array>
 #include <numeric>
@@ -6,7 +6,7 @@
 
 #include "base/prefetch.h"
 
-namespace simclock::engine {
+namespace simclock::network {
 namespace {
 
 constexpr size_t kGoodPile = 100;
@@ -135,4 +135,4 @@ void EventQueue::sort_latest_first(std::vector<PortEvent>& events) {
   }
 }
 
-}  // namespace simclock::engine
+}  // namespace simclock::network
