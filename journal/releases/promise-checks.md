@@ -534,3 +534,7 @@ The last 24 trials checked 170,526 facts about the servers' answers, 576 counter
 ```sh
 tests/drill/run records --seeds 53001..53012 --steps 4 --jobs 6 --set '{"racks": ["a", "b", "c", "a", "b"]}'
 ```
+
+### After the last fixes
+
+On the released code, the shared check of promises passed on all 60 of the seeds 71001 to 71060. The drill found no breach in the seeds 54001 to 54012, with the flags above.
