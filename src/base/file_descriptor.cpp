@@ -111,6 +111,21 @@ void write_file_durably_with_mode(const std::filesystem::path& path, ByteView co
   sync_path(std::filesystem::absolute(path).parent_path());
 }
 
+bool share_file(const std::filesystem::path& file, const std::filesystem::path& as) {
+  const DiskWait waiting(as);
+  if (link(file.c_str(), as.c_str()) == 0) {
+    return true;
+  }
+  if (errno != EPERM && errno != EOPNOTSUPP && errno != ENOSYS && errno != EMLINK && errno != EXDEV) {
+    throw_errno("cannot link " + as.string());
+  }
+  const std::filesystem::path partial = as.parent_path() / (".simclock-copy-" + std::to_string(gettid()) + ".partial");
+  const OnExit tidy([&] { unlink(partial.c_str()); });
+  std::filesystem::copy_file(file, partial, std::filesystem::copy_options::overwrite_existing);
+  std::filesystem::rename(partial, as);
+  return false;
+}
+
 void detach_from_hard_links(const std::filesystem::path& path) {
   struct stat status {};
   if (lstat(anchored::Path(path).c_str(), &status) != 0 && errno != ENOENT && errno != ENOTDIR) {

@@ -61,6 +61,9 @@ void replace_file(const std::filesystem::path& path, ByteView contents);
 void write_file_durably(const std::filesystem::path& path, ByteView contents);
 void write_file_durably_with_mode(const std::filesystem::path& path, ByteView contents, unsigned mode);
 
+// Gives a file a second name, or makes a copy where the file system has no hard links. Returns whether it linked.
+bool share_file(const std::filesystem::path& file, const std::filesystem::path& as);
+
 // Call it before changing a file in place. If that has other hard links, it is replaced with a copy, so that they keep
 // what they have. A file that is missing stays so.
 void detach_from_hard_links(const std::filesystem::path& path);

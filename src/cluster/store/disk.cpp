@@ -189,21 +189,6 @@ std::vector<fs::path> list_folder(const fs::path& folder) {
   return tolerating(is_absence, [&] { return std::vector<fs::path>(fs::directory_iterator(folder), {}); });
 }
 
-bool share_file(const fs::path& file, const fs::path& as) {
-  const DiskWait waiting(as);
-  if (link(file.c_str(), as.c_str()) == 0) {
-    return true;
-  }
-  if (errno != EPERM && errno != EOPNOTSUPP && errno != ENOSYS && errno != EMLINK && errno != EXDEV) {
-    throw_errno("cannot link " + as.string());
-  }
-  const fs::path partial = as.parent_path() / fmt::format(".simclock-copy-{}.partial", gettid());
-  const OnExit tidy([&] { unlink(partial.c_str()); });
-  fs::copy_file(file, partial, fs::copy_options::overwrite_existing);
-  fs::rename(partial, as);
-  return false;
-}
-
 void drop_from_cache(const fs::path& file) { posix_fadvise(open_if_there(file).get(), 0, 0, POSIX_FADV_DONTNEED); }
 
 void sync_or_forget(const fs::path& path) {

@@ -72,9 +72,6 @@ uint64_t fingerprint_of(const std::filesystem::path& file);
 // What a folder holds; nothing if it is absent.
 std::vector<std::filesystem::path> list_folder(const std::filesystem::path& folder);
 
-// Gives a file a second name, or makes a copy where the file system has no hard links. Returns whether it linked.
-bool share_file(const std::filesystem::path& file, const std::filesystem::path& as);
-
 // So that the next reading is of the disk, and not of what Linux remembers.
 void drop_from_cache(const std::filesystem::path& file);
 

@@ -1,0 +1,2 @@
+find_library(LZ4_ARCHIVE liblz4.a REQUIRED)
+simclock_library(blocks LINKS simclock_base ${LZ4_ARCHIVE})

@@ -1,0 +1,61 @@
+#include "blocks/collection.h"
+
+#include <algorithm>
+
+namespace simclock::blocks {
+namespace {
+
+constexpr uint32_t kSmallPacksInAFullOne = 8;
+
+// A host that takes over a guest must fetch every pack that has any of it, so writers' blocks stay apart.
+std::vector<PackNumber> choose_wasteful(std::vector<PackUse> packs, const CollectionLimits& limits) {
+  double waste = 0;
+  const auto waste_of = [&](const PackUse& pack) {
+    return pack.written - limits.most_stored_for_each_used * pack.live;
+  };
+  std::ranges::for_each(packs, [&](const PackUse& pack) { waste += waste_of(pack); });
+  if (waste <= limits.full_pack) {
+    return {};
+  }
+  std::ranges::sort(packs, {}, [](const PackUse& pack) { return static_cast<double>(pack.live) / pack.written; });
+  std::vector<PackNumber> chosen;
+  uint32_t moved = 0;
+  for (const PackUse& pack : packs) {
+    if (waste_of(pack) <= 0 || moved >= limits.full_pack / 2) {
+      break;
+    }
+    if (pack.writer == packs.front().writer && moved + pack.live <= kMostSlots) {
+      chosen.push_back(pack.number);
+      moved += pack.live;
+    }
+  }
+  return chosen;
+}
+
+// Each checkpoint seals one for each writer. A pack joins the smaller ones only if they double it, so that no block is
+// moved many times.
+std::vector<PackNumber> choose_small(std::vector<PackUse> packs, const CollectionLimits& limits) {
+  std::erase_if(packs, [&](const PackUse& pack) { return pack.live >= limits.full_pack / kSmallPacksInAFullOne; });
+  if (packs.size() <= limits.most_small_packs) {
+    return {};
+  }
+  std::ranges::sort(packs, {}, &PackUse::live);
+  size_t merged = 0;
+  uint32_t smaller = 0;
+  for (size_t at = 0; at < packs.size() && smaller + packs[at].live <= limits.full_pack; smaller += packs[at++].live) {
+    merged = packs[at].live <= smaller ? at + 1 : merged;
+  }
+  std::vector<PackNumber> chosen(merged > 1 ? merged : 0);
+  std::transform(packs.begin(), packs.begin() + std::ssize(chosen), chosen.begin(),
+                 [](const PackUse& pack) { return pack.number; });
+  return chosen;
+}
+
+}  // namespace
+
+std::vector<PackNumber> choose_packs_to_empty(std::vector<PackUse> packs, const CollectionLimits& limits) {
+  std::vector<PackNumber> chosen = choose_wasteful(packs, limits);
+  return chosen.empty() ? choose_small(std::move(packs), limits) : chosen;
+}
+
+}  // namespace simclock::blocks

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <vector>
+
+#include "blocks/block.h"
+
+namespace simclock::blocks {
+
+struct PackUse {
+  PackNumber number = 0;
+  uint32_t writer = 0;
+  uint32_t written = 0;  // Blocks.
+  uint32_t live = 0;
+};
+
+struct CollectionLimits {
+  double most_stored_for_each_used = 0;
+  uint32_t full_pack = 0;  // Its slots.
+  size_t most_small_packs = 0;
+};
+
+// The packs whose live blocks should now move into one new pack, if any.
+std::vector<PackNumber> choose_packs_to_empty(std::vector<PackUse> packs, const CollectionLimits& limits);
+
+}  // namespace simclock::blocks

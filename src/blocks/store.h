@@ -1,0 +1,87 @@
+#pragma once
+
+// The blocks of all the files of one engine's guests, each distinct one once. A new block is copied into memory that
+// the workers and their agent share, and a Keeper later writes it to the disk, unless it has died by then.
+
+#include <filesystem>
+#include <optional>
+#include <span>
+
+#include "base/file_descriptor.h"
+#include "base/packet.h"
+#include "blocks/name.h"
+
+namespace simclock::blocks {
+
+class Index;
+struct Tables;
+
+// A process may be killed while it holds a lock. Its agent then abandons the Store, and whoever waits throws this.
+struct Abandoned : std::exception {};
+
+// The descriptors that a reader keeps open, by a number that is never used again.
+class OpenPacks {
+ public:
+  // -1 if there is none.
+  virtual int find(uint64_t serial) = 0;
+  virtual void keep(uint64_t serial, int descriptor) = 0;
+
+ protected:
+  ~OpenPacks() = default;
+};
+
+// One process's way to it, which the forks of that process may use too. All that have the same `writer` must take
+// turns.
+class Store {
+ public:
+  // It makes a folder of its own within `scratch` once it needs one.
+  static FileDescriptor create(const std::filesystem::path& scratch, uint32_t writers);
+
+  // Throws InputError if the host refuses the addresses.
+  explicit Store(const FileDescriptor& memory, uint32_t writer = 0);
+  Store(const Store&) = delete;
+  ~Store();
+
+  // Gives a new reference to a block with these bytes. Nothing if memory is full: see Keeper::make_room.
+  [[nodiscard]] std::optional<BlockId> put(const uint8_t* block, GuestId owner) const;
+  // The rest are for blocks to which the caller has a reference.
+  void hold(BlockId block) const;
+  void release(BlockId block) const;
+
+  // Each block that comes from the disk is checked. Damage throws std::runtime_error, and a disk's error
+  // std::system_error.
+  void read(std::span<const BlockId> blocks, MutableByteView bytes, OpenPacks& open) const;
+  // The same for a part of one block.
+  void read_part(BlockId block, size_t offset, MutableByteView bytes, OpenPacks& open) const;
+  [[nodiscard]] bool is(BlockId block, const uint8_t* bytes) const;
+  // Its block_sum, without reading the disk.
+  [[nodiscard]] uint64_t sum_of(BlockId block) const;
+
+  // Of the blocks that this guest was the first to store, uncompressed.
+  [[nodiscard]] uint64_t bytes_owned_by(GuestId guest) const;
+  [[nodiscard]] uint64_t bytes_on_disk() const;
+
+ private:
+  friend class Adoption;
+  friend class Keeper;
+  friend class Listing;
+
+  [[nodiscard]] bool open_a_pack() const;
+  // Copies the block into the writer's open pack, if that has room.
+  [[nodiscard]] BlockId add(Index& index, const uint8_t* block, GuestId owner) const;
+  // For a block that has died. Returns whether that may give a Keeper work.
+  [[nodiscard]] bool leave(Place place) const;
+  [[nodiscard]] bool read_from_memory(BlockId block, size_t offset, MutableByteView bytes) const;
+  // Returns how many it has read, which is 0 if the first has just moved.
+  [[nodiscard]] size_t read_from_disk(std::span<const BlockId> blocks, MutableByteView bytes, OpenPacks& open) const;
+
+  size_t mapped_bytes_ = 0;
+  Tables* tables_ = nullptr;
+  uint32_t writer_;
+};
+
+// A worker's. It is set once, before the first guest is made.
+void set_host_store(const Store& store);
+const Store& host_store();
+
+}  // namespace simclock::blocks

@@ -1,0 +1,1 @@
+simclock_unit_tests(blocks LINKS simclock_blocks)
