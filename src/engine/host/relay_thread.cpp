@@ -269,7 +269,6 @@ bool RelayThread::serve_links(int timeout_ms) {
   const bool heard = poll_links(timeout_ms);
   if (heard) {
     hear_inbox();
-    relay_.consider_skipping();
   }
   return heard;
 }
@@ -286,6 +285,7 @@ void RelayThread::hear_inbox() {
       std::erase_if(inbox_, [&](const Letter& later) { return later.host == letter.host; });
     }
   }
+  relay_.show_what_was_heard();
   inbox_bytes_ = 0;
   ask_peers_to_hold(false);
 }

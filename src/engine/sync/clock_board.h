@@ -37,6 +37,7 @@ inline bool is_news_for_skipping(const Outlook& told, const Outlook& now, Instan
 struct WorkerState {
   Instant clock = kNotStarted;
   Outlook outlook;
+  Instant earliest = kNotStarted;  // As in PromiseBook, for a single worker.
 
   void include(const WorkerState& other) {
     clock = std::min(clock, other.clock);

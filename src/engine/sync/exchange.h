@@ -76,6 +76,8 @@ class Exchange {
   [[nodiscard]] size_t worker_count() const { return local_index_by_worker_.size(); }
   // Only their boards show clocks and outlooks.
   [[nodiscard]] const std::vector<WorkerId>& watched_workers() const { return watched_workers_; }
+  // Whether each of those is in this memory, or is told of by its own host directly.
+  [[nodiscard]] bool hears_all_directly() const { return hears_all_directly_; }
   // By local index.
   [[nodiscard]] const std::vector<WorkerId>& local_workers() const { return local_workers_; }
   [[nodiscard]] LocalIndex relay() const { return local_workers_.size(); }
@@ -101,11 +103,18 @@ class Exchange {
   [[nodiscard]] bool has_shown(const Awaited& awaited) const {
     const ClockBoard& board = boards_[awaited.worker];
     return board.clock.load() >= awaited.clock || (awaited.or_quiet && board.quiet_until.load() >= awaited.clock &&
-                                                   !is_stirred(local_index_of(awaited.worker)));
+                                                   board.stamp_seen.load() == desks_[local_index_of(awaited.worker)].stamp.load());
   }
   // Whether a packet has come since it last promised to be quiet.
   [[nodiscard]] bool is_stirred(LocalIndex local) const {
     return desks_[local].stamp.load() != boards_[local_workers_[local]].stamp_seen.load();
+  }
+  // Voids the promises of other hosts' workers, and gives the stamp for their next. If a packet has come for the relay
+  // after `seen`, they are void already, and it gives that.
+  Stamp restamp_relay(Stamp seen) {
+    const Stamp next = next_stamp(relay());
+    Stamp found = seen;
+    return desks_[relay()].stamp.compare_exchange_strong(found, next) ? next : seen;
   }
   // For reports of progress. A quiet worker leaves its clock behind, but is as good as just ahead of the hindmost.
   [[nodiscard]] Instant apparent_clock(WorkerId worker) const;
@@ -138,7 +147,7 @@ class Exchange {
       while_full();
       back_off(attempt);
     }
-    desks_[to].stamp.store(++packets_stamped_ * (relay() + 1) + from, std::memory_order_release);
+    desks_[to].stamp.store(next_stamp(from), std::memory_order_release);
   }
 
   // From now on, this view receives only from those that can have packets for that worker.
@@ -162,6 +171,7 @@ class Exchange {
     SightingBoard sightings;
   };
 
+  Stamp next_stamp(LocalIndex from) { return ++packets_stamped_ * (relay() + 1) + from; }
   static size_t memory_size(size_t workers, size_t local_count);
   // Of those whose wait for `worker` is over. Each of them helps to wake the rest.
   void wake_sleepers(WorkerId worker, int most);
@@ -175,6 +185,7 @@ class Exchange {
   std::vector<LocalIndex> local_index_by_worker_;
   std::vector<LocalIndex> senders_;
   int relay_bell_;
+  bool hears_all_directly_;
   bool relay_has_core_ = false;
   uint64_t packets_stamped_ = 0;
   Header* header_;

@@ -91,7 +91,7 @@ class Pacer {
   Grid grid_;
   Duration foresight_;
   std::vector<Peer> peers_;
-  std::optional<QuietHorizon> quiet_;  // Relays carry only clocks, and a window's grid promises more than it could.
+  std::optional<QuietHorizon> quiet_;  // The host tree carries only clocks, and a window's grid promises more.
   Duration least_inbound_ = kForever;
   Duration least_outbound_ = 10ms;  // Progress is read from the clock too, even with nobody else to tell.
   Duration stride_;

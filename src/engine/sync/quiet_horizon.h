@@ -9,7 +9,7 @@ namespace simclock::engine {
 
 // One worker's horizon, from the earliest time at which each worker can next do anything. Whatever is yet to be sent
 // stems from one of those, and takes at least the shortest chain of lookaheads to get here. So an idle worker holds
-// nobody back, and need not move its clock. All workers must share one memory. See
+// nobody back, and need not move its clock. A PromiseBook speaks for other hosts' workers. See
 // journal/decisions/engine/quiet-promises.md.
 class QuietHorizon {
  public:

@@ -1,5 +1,5 @@
 // A message is a Header, a WorkerState for each of the sender's workers if it is a neighbour, packets, a Receipt if it
-// ends a feed, Waybills, SightingItems and NewsItems. Packets that would make it long go ahead, with only a Header.
+// ends a feed, Bookings, Waybills, SightingItems and NewsItems. Packets that would make it long go ahead, with only a Header.
 
 #include "engine/sync/relay.h"
 
@@ -20,6 +20,7 @@ struct Header {
   MessageSerial serial;
   uint64_t packet_bytes;
   uint64_t receipt_bytes;
+  uint64_t bookings;
   uint64_t waybills;
   uint64_t sightings;
 };
@@ -38,6 +39,11 @@ struct NewsItem {
 
 // A message this often is a small load on a host, and whatever is held back is lookahead lost.
 constexpr Duration kStrideThatCostsLittle = 500us;
+
+// Any stride up to the lookahead keeps the run moving.
+Duration stride_for(Duration lookahead, bool are_all_waiting) {
+  return std::max(std::min(lookahead / (are_all_waiting ? 3 : 2), std::max(lookahead / 4, kStrideThatCostsLittle)), 1ns);
+}
 
 // A sign's rank counts back from kNever, and a pick's on from the start.
 Instant instant_of(const events::Sighting& sighting) {
@@ -105,6 +111,9 @@ Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Plan
       peers_[index_of(*branch)].beyond.push_back(index);
     }
   }
+  if (exchange.hears_all_directly() && !grid.has_window()) {
+    promises_.emplace(exchange, layout.lookahead);
+  }
   if (replays.from) {
     stand_in_.emplace(peers_.size());
   }
@@ -125,7 +134,11 @@ size_t Relay::preamble_size(const Peer& peer) const {
 Relay::Snapshot Relay::follow_workers(const Send& send) {
   // The clocks are read first, so that the packets that they vouch for go with them.
   const Snapshot now = take_snapshot();
+  if (promises_) {
+    promises_->read_promises(local_);
+  }
   collect_packets(send);
+  show_promises();
   if (stand_in_) {
     follow_replay(*stand_in_, now.clock);
   }
@@ -134,12 +147,50 @@ Relay::Snapshot Relay::follow_workers(const Send& send) {
 
 void Relay::tell_peers(const Send& send) {
   const Snapshot now = follow_workers(send);
+  if (is_behind_all_) {
+    return;
+  }
+  if (promises_) {
+    return is_promise_due(now) ? tell_all(now, send) : void();
+  }
   for (Peer& peer : peers_) {
-    if (!is_behind_all_ && is_due(peer, now)) {
+    if (is_due(peer, now)) {
       tell_beyond(peer, now, send);
       tell(peer, now, send);
     }
   }
+}
+
+bool Relay::is_promise_due(const Snapshot& now) const {
+  const Peer& any = peers_.front();
+  const auto [further, is_awaited] = promises_->gain_from_telling(local_);
+  if (is_awaited && further >= stride_for(least_lookahead_, now.all_waiting)) {
+    return true;
+  }
+  // A stand-in's promises count only once no clock of its is behind the lost host's.
+  if (interval_start(now.clock) > any.interval || owes_peers_its_clocks_) {
+    return true;
+  }
+  // Within an interval, the promises skip idle time.
+  return now.outlook.next_event > interval_boundary_from(now.clock) &&
+         is_news_for_skipping(any.outlook, now.outlook, std::max(now.outlook.sent_until, remote_sent_until_));
+}
+
+// Writing to many takes a good part of a flight, so those that will act soonest come first.
+void Relay::tell_all(const Snapshot& now, const Send& send) {
+  const std::vector<Booking> bookings = promises_->tell(local_);
+  std::vector<std::pair<Instant, Peer*>> order;
+  for (Peer& peer : peers_) {
+    Instant& earliest = order.emplace_back(kNever, &peer).first;
+    for (const WorkerId worker : peer.workers) {
+      earliest = std::min(earliest, promises_->earliest_of(worker));
+    }
+  }
+  std::ranges::sort(order);
+  for (const auto& [earliest, peer] : order) {
+    tell(*peer, now, send, bookings);
+  }
+  owes_peers_its_clocks_ = false;
 }
 
 Relay::Snapshot Relay::take_snapshot() {
@@ -162,6 +213,10 @@ Relay::Snapshot Relay::take_snapshot() {
 void Relay::collect_packets(const Send& send) {
   exchange_.receive(exchange_.relay(), [&](ByteView packet) {
     kept_.note_sent(packet);
+    if (promises_) {
+      const auto header = load<network::Transit>(packet.data());
+      promises_->note_sent(layout_.ports[header.port].worker, header.at - layout_.ports[header.port].offset);
+    }
     if (!stand_in_ || !is_repeat(*stand_in_, packet)) {
       add_packet(peers_[peer_for(packet)], packet, send);
     }
@@ -218,11 +273,9 @@ bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
   if (peer.workers.empty() || (peer.branch && !stand_in_ && !has_freight(peer))) {
     return false;
   }
-  // Any stride up to the lookahead keeps the run moving. Near peers set the pace, so they hear more often.
+  // Near peers set the pace, so they hear more often.
   const bool is_near = peer.least_lookahead <= 2 * least_lookahead_;
-  const Duration near_stride = std::min(peer.least_lookahead / (now.all_waiting ? 3 : 2),
-                                        std::max(peer.least_lookahead / 4, kStrideThatCostsLittle));
-  const Duration stride = is_near ? near_stride : peer.least_lookahead / 2;
+  const Duration stride = is_near ? stride_for(peer.least_lookahead, now.all_waiting) : peer.least_lookahead / 2;
   if (promise_to(peer, now) - peer.promise >= std::max(stride, 1ns)) {
     return true;
   }
@@ -256,13 +309,15 @@ void Relay::tell_beyond(const Peer& branch, const Snapshot& now, const Send& sen
   }
 }
 
-void Relay::tell(Peer& peer, const Snapshot& now, const Send& send, ByteView receipt) {
+void Relay::tell(Peer& peer, const Snapshot& now, const Send& send, std::span<const Booking> bookings, ByteView receipt) {
   send_ahead_if_long(peer, send);
   Header header{.idle_until = now.idle_until,
                 .heeds_skips = stand_in_ ? 0U : 1U,
                 .packet_bytes = peer.message.size() - preamble_size(peer),
-                .receipt_bytes = receipt.size()};
+                .receipt_bytes = receipt.size(),
+                .bookings = bookings.size()};
   append(peer.message, receipt);
+  append(peer.message, ByteView(reinterpret_cast<const uint8_t*>(bookings.data()), bookings.size_bytes()));
   if (host_tree_.is_branch(peer.host)) {
     header.side = host_tree_.state_for(peer.host, {now.clock, now.outlook});
     for (const Waybill& waybill : host_tree_.tell(peer.host, header.side)) {
@@ -300,8 +355,12 @@ void Relay::feed(uint32_t host, network::CheckpointNumber since, const Send& sen
   const size_t index = index_of(host);
   Peer& peer = peers_[index];
   const Snapshot now = follow_workers(send);
-  tell_beyond(peer, now, send);
-  tell(peer, now, send);
+  if (promises_) {
+    tell_all(now, send);
+  } else {
+    tell_beyond(peer, now, send);
+    tell(peer, now, send);
+  }
   Receipt receipt{.packets = kept_.received(index, since)};
   std::ranges::transform(peer.states, std::back_inserter(receipt.clocks), &WorkerState::clock);
   if (peer.workers.empty()) {
@@ -319,7 +378,7 @@ void Relay::feed(uint32_t host, network::CheckpointNumber since, const Send& sen
     host_tree_.repeat_waybills(host);
   }
   peer.heeds_skips = false;
-  tell(peer, now, send_to_stand_in, as_view(encode(receipt)));
+  tell(peer, now, send_to_stand_in, promises_ ? promises_->all_bookings() : std::vector<Booking>{}, as_view(encode(receipt)));
   peer.message.shrink_to_fit();
   peer.is_owed_a_serial = true;  // If the old host goes on, it gets the waybill of a message that it did not.
 }
@@ -331,22 +390,23 @@ void Relay::hear(uint32_t host, ByteView message) {
   if (header.has_only_packets != 0) {
     return pass_on(index, message);
   }
-  ByteView states = take(message, peer.workers.size() * sizeof(WorkerState));
+  const ByteView states = take(message, peer.workers.size() * sizeof(WorkerState));
   pass_on(index, take(message, header.packet_bytes));
   const ByteView encoded_receipt = take(message, header.receipt_bytes);
   peer.heard = std::max(peer.heard, header.serial);
+  for (ByteView rest = take(message, header.bookings * sizeof(Booking)); promises_ && !rest.empty();) {
+    promises_->hear(load<Booking>(take(rest, sizeof(Booking)).data()));
+  }
   hear_waybills(take(message, header.waybills * sizeof(Waybill)));
   hear_news(message, header.sightings);
+  hear_states(peer, states);
   Instant least_clock = kNever;
-  const auto update = [&](WorkerState& known, const WorkerState& told) {
-    known = {std::max(known.clock, told.clock), told.outlook};
+  for (const WorkerState& known : peer.states) {
     least_clock = std::min(least_clock, known.clock);
-  };
-  for (WorkerState& known : peer.states) {
-    update(known, load<WorkerState>(take(states, sizeof(WorkerState)).data()));
   }
   if (host_tree_.is_branch(host)) {
-    update(peer.side, header.side);
+    peer.side = {std::max(peer.side.clock, header.side.clock), header.side.outlook};
+    least_clock = std::min(least_clock, peer.side.clock);
   }
   peer.heeds_skips = header.heeds_skips != 0;
   remote_idle_until_ = std::max(remote_idle_until_, header.idle_until);
@@ -362,6 +422,26 @@ void Relay::hear(uint32_t host, ByteView message) {
     std::ranges::for_each(peers_, std::bind_front(&Relay::show, this));
   } else {
     show(peer);
+  }
+}
+
+// A host's promises hold only together. So a stand-in's take the place of the lost host's all at once.
+void Relay::hear_states(Peer& peer, ByteView told) {
+  const auto state_at = [&](size_t at) { return load<WorkerState>(&told[at * sizeof(WorkerState)]); };
+  bool goes_back = false;
+  for (size_t at = 0; at < peer.states.size(); ++at) {
+    goes_back |= state_at(at).clock < peer.states[at].clock;
+  }
+  for (size_t at = 0; at < peer.states.size(); ++at) {
+    WorkerState& known = peer.states[at];
+    const WorkerState state = state_at(at);
+    known.outlook = state.outlook;
+    if (!promises_ || !goes_back) {
+      known = {std::max(known.clock, state.clock), state.outlook, state.earliest};
+    }
+  }
+  if (promises_) {
+    promises_->hear(peer.workers, peer.states);
   }
 }
 
@@ -427,7 +507,15 @@ void Relay::show_workers(Peer& peer) {
       state = {peer.heard >= peer.announced ? std::max(state.clock, side.clock) : state.clock, side.outlook};
     }
     exchange_.board(peer.workers[at]).set_outlook(outlook_to_show(state));
-    exchange_.publish_clock(peer.workers[at], state.clock);
+    if (!promises_) {
+      exchange_.publish_clock(peer.workers[at], state.clock);
+    }
+  }
+}
+
+void Relay::show_promises() {
+  if (promises_ && (!stand_in_ || stand_in_->is_fed())) {
+    promises_->show();
   }
 }
 
@@ -500,6 +588,11 @@ bool Relay::has_repeated_news(const StandIn& stand_in) const {
 }
 
 void Relay::follow_replay(StandIn& stand_in, Instant clock) {
+  // A quiet worker leaves its clock behind, unless it is called.
+  for (LocalIndex local = 0; promises_ && !has_replayed_ && stand_in.is_near_others(clock) && local < local_.size(); ++local) {
+    exchange_.call(local);
+  }
+  owes_peers_its_clocks_ |= stand_in.has_caught_up_with_another(local_);
   if (stand_in.is_behind_all(clock)) {
     return;
   }
@@ -508,7 +601,7 @@ void Relay::follow_replay(StandIn& stand_in, Instant clock) {
     exchange_.skip_idle_time(std::max(clock, exchange_.idle_until()));
   }
   const bool has_repeated_all = has_replayed_ || (stand_in.has_repeated_packets() && has_repeated_news(stand_in));
-  has_replayed_ = has_repeated_all && stand_in.is_as_far_as_heard(local_);
+  has_replayed_ = has_repeated_all && stand_in.is_as_far_as_heard();
   if (!stand_in.is_past_the_loss(clock)) {
     return;
   }
@@ -521,7 +614,8 @@ void Relay::follow_replay(StandIn& stand_in, Instant clock) {
   }
 }
 
-void Relay::consider_skipping() {
+void Relay::show_what_was_heard() {
+  show_promises();
   const Snapshot now = take_snapshot();
   if (now.outlook.next_event > now.clock) {
     exchange_.skip_idle_time(std::max(now.clock, now.idle_until));

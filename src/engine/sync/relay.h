@@ -8,6 +8,7 @@
 #include "engine/sync/grid.h"
 #include "engine/sync/host_tree.h"
 #include "engine/sync/kept_traffic.h"
+#include "engine/sync/promise_book.h"
 #include "engine/sync/stand_in.h"
 
 namespace simclock::engine {
@@ -41,7 +42,7 @@ class Relay {
   // Throws if the message is malformed.
   void hear(uint32_t host, ByteView message);
   // After a batch of hear().
-  void consider_skipping();
+  void show_what_was_heard();
 
   KeptTraffic& kept() { return kept_; }
   // Sends all that waits for the host, and brings one that stands in for it up to date. Later messages suit both.
@@ -99,15 +100,19 @@ class Relay {
   [[nodiscard]] Instant promise_to(const Peer& peer, const Snapshot& now) const;
   [[nodiscard]] bool has_freight(const Peer& peer) const;
   [[nodiscard]] bool is_due(const Peer& peer, const Snapshot& now) const;
+  [[nodiscard]] bool is_promise_due(const Snapshot& now) const;
+  void tell_all(const Snapshot& now, const Send& send);
   // Those that it has not been told; gives how many.
   uint64_t add_sightings(Peer& peer);
   // What waits for the peers beyond a branch must leave before the branch hears the clock.
   void tell_beyond(const Peer& branch, const Snapshot& now, const Send& send);
-  void tell(Peer& peer, const Snapshot& now, const Send& send, ByteView receipt = {});
+  void tell(Peer& peer, const Snapshot& now, const Send& send, std::span<const Booking> bookings = {}, ByteView receipt = {});
+  void hear_states(Peer& peer, ByteView told);
   void hear_waybills(ByteView waybills);
   void hear_news(ByteView items, uint64_t sightings);
   // Lets this host's workers see the peer's.
   void show(Peer& peer);
+  void show_promises();
   void show_workers(Peer& peer);
   Outlook outlook_to_show(const WorkerState& state);
   void note_sent_until(const Outlook& outlook);
@@ -123,6 +128,7 @@ class Relay {
   Grid grid_;
   std::function<void()> while_stuck_;
   HostTree host_tree_;
+  std::optional<PromiseBook> promises_;  // If so, all peers are told the same, at the same time.
   std::vector<Peer> peers_;
   std::vector<uint32_t> peer_by_worker_;
   Duration least_lookahead_ = kForever;
@@ -140,6 +146,7 @@ class Relay {
   std::optional<StandIn> stand_in_;
   bool is_behind_all_ = false;
   bool has_replayed_ = false;
+  bool owes_peers_its_clocks_ = false;
 };
 
 }  // namespace simclock::engine

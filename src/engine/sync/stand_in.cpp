@@ -1,6 +1,7 @@
 #include "engine/sync/stand_in.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace simclock::engine {
 
@@ -11,10 +12,11 @@ void StandIn::note_feed(size_t peer, Receipt receipt, Instant least_clock) {
   --unfed_;
 }
 
-bool StandIn::is_as_far_as_heard(const std::vector<WorkerState>& workers) const {
-  return std::ranges::all_of(clocks_heard_, [&](const std::vector<Instant>& heard) {
+bool StandIn::has_caught_up_with_another(const std::vector<WorkerState>& workers) {
+  const size_t count = std::ranges::count_if(clocks_heard_, [&](const std::vector<Instant>& heard) {
     return std::ranges::equal(workers, heard, std::greater_equal{}, &WorkerState::clock);
   });
+  return std::exchange(peers_caught_up_with_, count) < count;
 }
 
 Instant StandIn::news_heard_until() const {

@@ -43,6 +43,8 @@ class StandIn {
 
   // While this holds, the others must hear nothing, and their outlooks are replaced by the next.
   [[nodiscard]] bool is_behind_all(Instant clock) const { return !is_fed() || clock < others_clock_; }
+  // From then on, it may have to show clocks that lie within an interval.
+  [[nodiscard]] bool is_near_others(Instant clock) const { return is_fed() && clock >= interval_start(others_clock_); }
   // Their own would allow no skipping, since they admit to packets that are due long after `clock`. But a worker that
   // has left the checkpoint has all of those among its events.
   [[nodiscard]] Outlook outlook_of_others(Instant checkpoint) const {
@@ -57,13 +59,16 @@ class StandIn {
   // Whether the packet's receiver has it already.
   bool is_repeat(uint64_t fingerprint) { return owed_.erase(fingerprint) > 0; }
   [[nodiscard]] bool has_repeated_packets() const { return owed_.empty(); }
-  [[nodiscard]] bool is_as_far_as_heard(const std::vector<WorkerState>& workers) const;
+  // Returns whether, since the last call, they have come as far as another peer had heard.
+  bool has_caught_up_with_another(const std::vector<WorkerState>& workers);
+  [[nodiscard]] bool is_as_far_as_heard() const { return peers_caught_up_with_ == clocks_heard_.size(); }
   // Some peer has heard all of their news from before this.
   [[nodiscard]] Instant news_heard_until() const;
 
  private:
   std::vector<std::vector<Instant>> clocks_heard_;  // By peer, and then by worker.
   size_t unfed_;
+  size_t peers_caught_up_with_ = 0;
   Instant others_clock_ = kNever;  // The least, at the loss.
   tsl::robin_set<uint64_t> owed_;
 };

@@ -13,7 +13,9 @@ class TreeShape {
  public:
   TreeShape(const Plan& plan, uint32_t host);
 
-  // The first host on the way to another. There is no tree if all hosts tell each other directly.
+  // There is no tree if all hosts tell each other directly.
+  [[nodiscard]] bool is_needed() const { return is_needed_; }
+  // The first host on the way to another.
   [[nodiscard]] std::optional<uint32_t> branch_towards(uint32_t other) const;
 
  private:
