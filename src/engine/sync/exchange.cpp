@@ -60,7 +60,9 @@ Exchange::Descriptors Exchange::open(const MemoryAddress& address) {
 }
 
 Exchange::Exchange(const Plan& plan, uint32_t host, const Descriptors& descriptors)
-    : watched_workers_(workers_watched_by(plan, host)), relay_bell_(descriptors.relay_bell.get()), hears_all_directly_(plan.shares_memory || !TreeShape(plan, host).is_needed()) {
+    : watched_workers_(workers_watched_by(plan, host)),
+      relay_bell_(descriptors.relay_bell.get()),
+      hears_all_directly_(plan.shares_memory || !TreeShape(plan, host).is_needed()) {
   for (WorkerId worker = 0; worker < plan.workers.size(); ++worker) {
     if (is_local(plan, plan.workers[worker], host)) {
       local_workers_.push_back(worker);

@@ -102,8 +102,9 @@ class Exchange {
   void publish_quiet(WorkerId worker, Instant until, Stamp seen);
   [[nodiscard]] bool has_shown(const Awaited& awaited) const {
     const ClockBoard& board = boards_[awaited.worker];
-    return board.clock.load() >= awaited.clock || (awaited.or_quiet && board.quiet_until.load() >= awaited.clock &&
-                                                   board.stamp_seen.load() == desks_[local_index_of(awaited.worker)].stamp.load());
+    return board.clock.load() >= awaited.clock ||
+           (awaited.or_quiet && board.quiet_until.load() >= awaited.clock &&
+            board.stamp_seen.load() == desks_[local_index_of(awaited.worker)].stamp.load());
   }
   // Whether a packet has come since it last promised to be quiet.
   [[nodiscard]] bool is_stirred(LocalIndex local) const {

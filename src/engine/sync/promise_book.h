@@ -61,7 +61,7 @@ class PromiseBook {
   void take(WorkerId worker, const WorkerState& state);
 
   Exchange& exchange_;
-  std::vector<Entry> entries_;           // By worker.
+  std::vector<Entry> entries_;            // By worker.
   std::vector<Duration> to_other_hosts_;  // By local worker, along the shortest chain.
   Duration longest_gap_in_a_booking_ = kForever;
   Stamp collected_ = 0;  // Every packet up to this stamp is booked, or about to be.

@@ -1,5 +1,6 @@
 // A message is a Header, a WorkerState for each of the sender's workers if it is a neighbour, packets, a Receipt if it
-// ends a feed, Bookings, Waybills, SightingItems and NewsItems. Packets that would make it long go ahead, with only a Header.
+// ends a feed, Bookings, Waybills, SightingItems and NewsItems. Packets that would make it long go ahead, with only a
+// Header.
 
 #include "engine/sync/relay.h"
 
@@ -42,7 +43,8 @@ constexpr Duration kStrideThatCostsLittle = 500us;
 
 // Any stride up to the lookahead keeps the run moving.
 Duration stride_for(Duration lookahead, bool are_all_waiting) {
-  return std::max(std::min(lookahead / (are_all_waiting ? 3 : 2), std::max(lookahead / 4, kStrideThatCostsLittle)), 1ns);
+  return std::max(std::min(lookahead / (are_all_waiting ? 3 : 2), std::max(lookahead / 4, kStrideThatCostsLittle)),
+                  1ns);
 }
 
 // A sign's rank counts back from kNever, and a pick's on from the start.
@@ -309,7 +311,8 @@ void Relay::tell_beyond(const Peer& branch, const Snapshot& now, const Send& sen
   }
 }
 
-void Relay::tell(Peer& peer, const Snapshot& now, const Send& send, std::span<const Booking> bookings, ByteView receipt) {
+void Relay::tell(Peer& peer, const Snapshot& now, const Send& send, std::span<const Booking> bookings,
+                 ByteView receipt) {
   send_ahead_if_long(peer, send);
   Header header{.idle_until = now.idle_until,
                 .heeds_skips = stand_in_ ? 0U : 1U,
@@ -378,7 +381,8 @@ void Relay::feed(uint32_t host, network::CheckpointNumber since, const Send& sen
     host_tree_.repeat_waybills(host);
   }
   peer.heeds_skips = false;
-  tell(peer, now, send_to_stand_in, promises_ ? promises_->all_bookings() : std::vector<Booking>{}, as_view(encode(receipt)));
+  tell(peer, now, send_to_stand_in, promises_ ? promises_->all_bookings() : std::vector<Booking>{},
+       as_view(encode(receipt)));
   peer.message.shrink_to_fit();
   peer.is_owed_a_serial = true;  // If the old host goes on, it gets the waybill of a message that it did not.
 }
@@ -589,7 +593,8 @@ bool Relay::has_repeated_news(const StandIn& stand_in) const {
 
 void Relay::follow_replay(StandIn& stand_in, Instant clock) {
   // A quiet worker leaves its clock behind, unless it is called.
-  for (LocalIndex local = 0; promises_ && !has_replayed_ && stand_in.is_near_others(clock) && local < local_.size(); ++local) {
+  for (LocalIndex local = 0; promises_ && !has_replayed_ && stand_in.is_near_others(clock) && local < local_.size();
+       ++local) {
     exchange_.call(local);
   }
   owes_peers_its_clocks_ |= stand_in.has_caught_up_with_another(local_);

@@ -106,7 +106,8 @@ class Relay {
   uint64_t add_sightings(Peer& peer);
   // What waits for the peers beyond a branch must leave before the branch hears the clock.
   void tell_beyond(const Peer& branch, const Snapshot& now, const Send& send);
-  void tell(Peer& peer, const Snapshot& now, const Send& send, std::span<const Booking> bookings = {}, ByteView receipt = {});
+  void tell(Peer& peer, const Snapshot& now, const Send& send, std::span<const Booking> bookings = {},
+            ByteView receipt = {});
   void hear_states(Peer& peer, ByteView told);
   void hear_waybills(ByteView waybills);
   void hear_news(ByteView items, uint64_t sightings);

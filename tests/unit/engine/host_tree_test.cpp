@@ -44,13 +44,14 @@ TEST(AFlatNetwork, OfFewOrDistantHostsTellsClocksDirectly) {
 }
 
 // Three relays without workers, of which the first is the tree's root. Messages wait until the test delivers them.
+// With a window, they tell each other clocks and no promises.
 class Relays : public ::testing::Test {
  protected:
   struct Host {
     Host(const Plan& plan, const PlanLayout& layout, uint32_t host, const Relay::Replays& replays)
         : memory(Exchange::create(plan, host, {}, CoreScheduler::Sharing::kByTheHost)),
           exchange(plan, host, memory),
-          relay(exchange, plan, host, layout, Grid(0ns), replays, [] {}) {}
+          relay(exchange, plan, host, layout, Grid(1ns), replays, [] {}) {}
 
     Exchange::Descriptors memory;
     Exchange exchange;
