@@ -90,6 +90,28 @@ void move_to_address_of(Schedule& schedule, HostId machine, HostId other) {
   schedule.start_agent(machine);
 }
 
+TEST(Racks, TheLastHostOfARackHasAllThatALedgerNamesForAsLongAsItVotes) {
+  for_each_seed(12, [](uint64_t seed) {
+    Schedule schedule(4, 4);
+    put_in_racks(schedule, "baaa");
+    schedule.guests.count = 1 + seed % 3;
+    schedule.guests.time_for_interval = 50ms;
+    schedule.run();
+    await_saving(schedule, 4);
+    schedule.on_order = [&](const Order& order) {
+      const bool votes = std::holds_alternative<Commit>(order.body) && seat_of(schedule, 0);
+      for (const StoredFile& file : votes ? schedule.audit.proposal().files() : std::vector<StoredFile>{}) {
+        EXPECT_TRUE(Audit::holds(*schedule.hosts[0], file)) << file.name;
+      }
+    };
+    // The copies take long to move.
+    schedule.hosts[1 + seed % 3]->disk.added_sync_time = 60ms;
+    EXPECT_EQ(schedule.finish(drain(schedule, 0)).reason, "");
+    await_saving(schedule, 3);
+    schedule.on_order = [](const Order&) {};
+  });
+}
+
 TEST(Racks, ADrainedAndWipedHostDoesNotGetTheRackOfTheMemberWhoseAddressItGets) {
   for_each_seed(4, [](uint64_t seed) {
     Schedule schedule(5, 5);

@@ -282,6 +282,54 @@ TEST(Saving, CollectCountsNoProofThatOnlyOneHostGotBeforeTheOtherWasStopped) {
   });
 }
 
+// The two are cut apart after each ledger of a commit in turn, and `collect` hears both or only the second.
+TEST(Saving, WhatCollectCallsSavedStaysSoWhenOneOfTwoGoesOnAlone) {
+  Tally ahead;
+  for_each_seed(24, [&](uint64_t seed) {
+    Schedule schedule(2, 2);
+    schedule.guests.intervals = 100;
+    schedule.guests.time_for_interval = 500ms;
+    schedule.guests.repeat = seed < 18;
+    schedule.settings.checkpoint_every = 1s;
+    detach(schedule);
+    await_saving(schedule, 2);
+    const auto newest = [&](HostId host) { return Audit::vote_of(*schedule.hosts[host]).ledger(); };
+    const Instant before = schedule.ledger().saved_until;
+    const auto step_of = [&](const Ledger& ledger) {
+      return (ledger.saved_until > before) + (ledger.committed.saved_until > before) +
+             (ledger.announceable_until > before);
+    };
+    bool is_cut = false;
+    const auto cut_if = [&](bool is_time) {
+      if (is_time && !std::exchange(is_cut, true)) {
+        schedule.cut(*schedule.hosts[0], *schedule.hosts[1]);
+      }
+    };
+    schedule.on_notice = [&](const Notice&) {
+      cut_if(seed % 3 < 2 && std::cmp_equal(step_of(newest(0)), 1 + seed % 3));
+    };
+    schedule.on_order = [&](const Order&) { cut_if(step_of(schedule.ledger()) == 3); };
+    ASSERT_TRUE(schedule.run_until([&] { return is_cut; }));
+    schedule.run_for(50ms);
+    Command& first = schedule.collect();
+    if (seed / 3 % 2 == 1) {
+      schedule.cut(first.machine, *schedule.hosts[0]);
+    }
+    const int64_t saved = schedule.finish(first).saved_until_ns;
+    ahead += first.summary.copies == 2 && at_ns(saved) > before ? 1 : 0;
+    await_saving(schedule, 1);
+    EXPECT_GE(schedule.finish(schedule.collect()).saved_until_ns, saved);
+    schedule.kill_agent(1);
+    EXPECT_TRUE(schedule.finish(schedule.collect()).saved_until_ns >= saved || first.summary.copies == 1);
+    // It still follows the lone host.
+    const Command& attached = attach(schedule);
+    EXPECT_TRUE(schedule.run_until([&] { return attached.summary.virtual_seconds > saved / 1e9; }, 20s));
+    schedule.on_notice = [](const Notice&) {};
+    schedule.on_order = [](const Order&) {};
+  });
+  ahead.expect_at_least(6);
+}
+
 // All lose power while the ledger that proves a commit is on its way, and one host after another stays away.
 TEST(Saving, WhatCollectCallsSavedOutlastsAnyOneHost) {
   Tally uneven;

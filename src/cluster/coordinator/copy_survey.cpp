@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <atomic>
 #include <mutex>
 
 #include "base/parallel.h"
@@ -84,24 +83,27 @@ bool spread_proof(const Ledger& saved, const AddressBook& address_book, const st
   if (!proof) {
     return true;
   }
-  const std::map<HostId, Vote> votes = testimonies_of(contacts);
-  std::vector<HostId> laggards;
-  std::atomic<size_t> proofs = 0;
-  for (const auto& [host, vote] : votes) {
-    proofs += has_proof(vote, saved) ? 1 : 0;
-    if (lacks_proof(vote, saved)) {
-      laggards.push_back(host);
+  std::map<HostId, Vote> votes = testimonies_of(contacts);
+  const auto give_proof = [&](const auto& needs_it) {
+    std::vector<HostId> hosts;
+    for (const auto& [host, vote] : votes) {
+      if (needs_it(vote, saved)) {
+        hosts.push_back(host);
+      }
     }
-  }
-  in_parallel(laggards.size(), laggards.size(), [&](size_t item, size_t) {
-    try {
-      const auto channel = address_book.call(laggards[item], Inquiry{.proof = proof}, {});
-      proofs += has_proof(hear<Facts>(*channel, {address_book.host_timeout}).vote, saved) ? 1 : 0;
-    } catch (const NetworkError&) {
-      return;  // The others may do.
-    }
-  });
-  return proofs > 1 || saved.saved_until <= saved.announceable_until;
+    in_parallel(hosts.size(), hosts.size(), [&](size_t item, size_t) {
+      Vote& vote = votes.at(hosts[item]);
+      try {
+        const auto channel = address_book.call(hosts[item], Inquiry{.proof = proof}, {});
+        const Facts facts = hear<Facts>(*channel, {address_book.host_timeout});
+        vote = facts.lost_ledger ? vote : facts.vote;
+      } catch (const NetworkError&) {
+        vote = {};  // The others may do.
+      }
+    });
+    return std::ranges::count_if(votes, [&](const auto& each) { return has_proof(each.second, saved); }) > 1;
+  };
+  return (give_proof(lacks_proof) && give_proof(may_forget_proof)) || saved.saved_until <= saved.announceable_until;
 }
 
 bool any_host_gives(const StoredFile& log, const AddressBook& address_book, const std::vector<Contact>& contacts) {

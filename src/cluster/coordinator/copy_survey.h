@@ -22,7 +22,8 @@ std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup
                                         const std::vector<Contact>& contacts);
 
 // Has each host that lacks it keep the proof that the ledger is saved, so that the claim outlasts the host that gave
-// it. Returns false if that claim still rests on a single host.
+// it, and so that no host takes it back when it goes on alone.
+// Returns false if that claim still rests on a single host.
 bool spread_proof(const Ledger& saved, const AddressBook& address_book, const std::vector<Contact>& contacts);
 
 // Whether any of them can give the whole log, mended if need be.

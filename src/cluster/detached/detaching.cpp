@@ -256,7 +256,11 @@ Summary attach_run(const Invocation& invocation, const std::string& run) {
 }
 
 bool stop_run(const std::filesystem::path& cluster_file, const std::string& run, const std::filesystem::path& results) {
-  Onlooker onlooker(cluster_file, results, run);
+  return stop_found_run(Onlooker(cluster_file, results, run));
+}
+
+bool stop_found_run(Onlooker&& onlooker) {
+  const std::string run = onlooker.hosts().run;
   onlooker.require_detached();
   const Canvass& found = onlooker.found();
   // The run would go on with the hosts that it has had since that snapshot.

@@ -6,6 +6,8 @@
 
 namespace simclock::cluster {
 
+class Onlooker;
+
 // Calls `coordinate`, which starts or resumes a run on a cluster, until the hosts have agreed on a ledger. Then it
 // leaves the run to them. The summary's status is "running" unless the run failed or was interrupted first.
 Summary detach_run(Invocation invocation, const std::function<Summary(const Invocation&)>& coordinate);
@@ -18,5 +20,7 @@ Summary attach_run(const Invocation& invocation, const std::string& run);
 // it was over already. `results` may be empty. Throws NoQuorum.
 bool stop_run(const std::filesystem::path& cluster_file, const std::string& run,
               const std::filesystem::path& results = {});
+// It stops only the term that `onlooker` has found.
+bool stop_found_run(Onlooker&& onlooker);
 
 }  // namespace simclock::cluster

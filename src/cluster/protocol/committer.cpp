@@ -58,6 +58,13 @@ void Committer::begin_round(Ledger ledger, Round round, WallTime now) {
   const bool is_last_proof =
       round == Round::kProof && proposal_.ledger.announceable_until >= proposal_.ledger.saved_until;
   awaited_ = round == Round::kProof && !is_last_proof ? syncing : audience_;
+  held_back_.reset();
+  if (is_last_proof && audience_.size() == 2 && syncing == audience_ &&
+      audience_ == hosts_of(proposal_.ledger.electorates.back())) {
+    team_.send(*syncing.begin(), order);
+    awaited_.erase(held_back_.emplace(*syncing.rbegin(), std::move(order)).first);
+    return;
+  }
   if (!is_withheld_) {
     team_.send(syncing, std::move(order));
   }
@@ -127,7 +134,12 @@ bool Committer::on_accepted(HostId host, const Accepted& answer, WallTime now) {
     return false;
   }
   accepted_by_.emplace(host, team_.voters.at(host));
-  if (!is_accepted()) {
+  if (auto second = awaited_.empty() ? std::exchange(held_back_, {}) : std::nullopt) {
+    proposed_at_ = now;
+    awaited_.insert(second->first);
+    team_.send(second->first, std::move(second->second));
+  }
+  if (held_back_ || !is_accepted()) {
     return false;
   }
   busy_ = false;
@@ -140,8 +152,6 @@ bool Committer::on_accepted(HostId host, const Accepted& answer, WallTime now) {
                                 ledger.proves_its_standing() && !std::exchange(is_end_proven_, true);
   if (!ledger.proves_its_standing() || ledger.announceable_until < ledger.saved_until || first_proves_end) {
     begin_round(ledger, Round::kProof, now);
-  } else {
-    reported_saved_until_ = ledger.saved_until;
   }
   return !busy_;
 }

@@ -20,7 +20,8 @@ namespace simclock::cluster {
 // that any one of them shows if every clerk has forgotten it.
 //
 // A third follows, which says that the second was committed, and only that one is reported. So a voter that goes on
-// alone knows what the others can prove, and one whose disk is sound shows that those who cannot were rolled back.
+// alone knows what the others can prove, and one whose disk is sound shows that those who cannot were rolled back. Of
+// two voters, the one that could go on alone gets the third first, so it never calls less saved than the other does.
 class Committer {
  public:
   Committer(Team& team, const LiveLogs& logs, size_t clerks) : team_(team), logs_(logs), clerks_wanted_(clerks) {}
@@ -40,8 +41,6 @@ class Committer {
   [[nodiscard]] WallTime proposed_at() const { return proposed_at_; }
   // When the last proposal was made that showed more.
   [[nodiscard]] WallTime moved_at() const { return moved_at_; }
-  // As on_accepted last reported it, if it has.
-  [[nodiscard]] std::optional<Instant> reported_saved_until() const { return reported_saved_until_; }
   // Those who have yet to answer, while the proposal is not committed.
   [[nodiscard]] Hosts awaited() const { return busy_ && !is_withheld_ ? awaited_ : Hosts{}; }
   [[nodiscard]] bool involves(HostId host) const { return audience_.contains(host); }
@@ -65,7 +64,6 @@ class Committer {
   std::optional<CheckpointId> known_to_all_;
   WallTime proposed_at_;
   WallTime moved_at_;
-  std::optional<Instant> reported_saved_until_;
   uint64_t sequence_ = 0;
   bool busy_ = false;
   bool is_end_proven_ = false;
@@ -74,6 +72,7 @@ class Committer {
   Hosts clerks_;  // None while all of the audience syncs the proposal.
   Hosts awaited_;
   Electorate accepted_by_;
+  std::optional<std::pair<HostId, Commit>> held_back_;  // Until the other of two voters has answered.
 };
 
 }  // namespace simclock::cluster

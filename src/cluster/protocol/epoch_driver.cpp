@@ -318,8 +318,10 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
   // Until the old files have two copies again, nothing new may rest on them, and none may be pruned.
   std::optional<Outcome> outcome;
   std::optional<CheckpointManifest> manifest;
+  // A drain may yet be refused, and until its host is voted out, users count on that host's rack.
+  const bool names_more = !is_losing_a_rack();
   // Nor may anything rest on what lost workers have said, until their stand-ins have said the same.
-  const bool may_go_further = repaired() && !is_replaying_;
+  const bool may_go_further = repaired() && !is_replaying_ && names_more;
   if (may_go_further && !last.outcome) {
     outcome = joint_outcome();
     if (outcome) {
@@ -343,7 +345,7 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
   Ledger next = last;
   next.electorates = {last.electorates.back()};
   next.recoveries = recoveries;
-  if (!last.outcome) {
+  if (!last.outcome && names_more) {
     next.logs_by_epoch.back().logs = logs_.secured();
     next.outcome = std::move(outcome);
   }

@@ -139,6 +139,8 @@ class EpochDriver {
   void propose_voters(const Hosts& added, const Hosts& removed, WallTime now);
   // Returns whether it has proposed a ledger.
   bool seat_members(WallTime now);
+  // Whether the files would lie in more racks if the hosts that are leaving still got copies.
+  [[nodiscard]] bool is_losing_a_rack() const;
   void keep_back_leavers(const std::string& why);
   void copy_new_files_again();
   void repair_again();

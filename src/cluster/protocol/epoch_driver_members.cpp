@@ -73,6 +73,13 @@ void EpochDriver::retire(HostId host, WallTime now) {
   }
 }
 
+bool EpochDriver::is_losing_a_rack() const {
+  Hosts all = team_.members;
+  all.insert(team_.leaving.begin(), team_.leaving.end());
+  return !team_.leaving.empty() && spread_of(team_.roster, all, team_.wanted_copies).racks >
+                                       spread_of(team_.roster, team_.members, team_.wanted_copies).racks;
+}
+
 void EpochDriver::keep_back_leavers(const std::string& why) {
   for (const HostId host : std::exchange(team_.leaving, {})) {
     kept_back_[host] = why;
@@ -92,7 +99,7 @@ void EpochDriver::propose_voters(const Hosts& added, const Hosts& removed, WallT
   std::erase_if(ledger.witnesses, [&](HostId host) { return added.contains(host) || removed.contains(host); });
   if (voters != ledger.electorates.back()) {
     if (voters.size() == 1) {
-      ledger.saved_until = saved_beside_lone_host(ledger, {}, committer_.reported_saved_until());
+      ledger.saved_until = saved_beside_lone_host(ledger, {});
     }
     ledger.electorates.push_back(std::move(voters));
   }

@@ -145,9 +145,6 @@ void Leader::call_election(bool keeps_workers) {
   if (driver_) {
     survivors_ = survivors_of(*driver_);
     latest_ = driver_->proposal();
-    if (const auto saved_until = driver_->committer().reported_saved_until()) {
-      announced_saved_until_ = saved_until;
-    }
     membership_.reset();
     driver_.reset();
   }
@@ -633,7 +630,7 @@ void Leader::start_driver(const Election& election, History history) {
   if (!team.keeps_two_copies()) {
     std::map<HostId, Vote> others = election.votes();
     others.erase(*team.members.begin());
-    history.ledger.saved_until = saved_beside_lone_host(history.ledger, others, announced_saved_until_);
+    history.ledger.saved_until = saved_beside_lone_host(history.ledger, others);
   }
   latest_ = driver_
                 .emplace(std::move(team), policy_, std::move(history), std::move(deployment), election.holdings(),

@@ -165,8 +165,7 @@ class Leader {
   Epoch epoch_;
   WallTime epoch_began_;
   std::optional<History> recalled_;
-  std::optional<History> latest_;                 // The last that this coordinator proposed, or its seed.
-  std::optional<Instant> announced_saved_until_;  // By this coordinator, in an epoch that is over.
+  std::optional<History> latest_;  // The last that this coordinator proposed, or its seed.
   std::optional<Election> election_;
   std::optional<CutSearch> cut_search_;  // Only in an election.
   std::optional<EpochDriver> driver_;

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <span>
 
 namespace simclock::cluster {
 namespace {
@@ -38,8 +40,36 @@ Ledger with_confirmation(Ledger ledger, const Vote& vote) {
   if (Standing& committed = ledger.committed; vote.confirmed == ledger.version) {
     committed = ledger.standing();
   } else {
-    committed.saved_until = std::max(committed.saved_until, std::min(vote.confirmed_until, ledger.saved_until));
+    committed.saved_until = std::max(committed.saved_until, std::min(vote.confirmed_until, ledger.shown_until));
     committed.shown_until = std::max(committed.shown_until, committed.saved_until);
+  }
+  return ledger;
+}
+
+// A host that goes on alone calls saved only what it knew the other to prove. So an older proof may say more than
+// `proven` does, and a command may have gone by it.
+Ledger with_older_proof(Ledger proven, const std::optional<Proof>& proof) {
+  if (proof && proof->saved_until > proven.saved_until && proof->saved_until <= proven.shown_until &&
+      descends_from(proven, proof->commit)) {
+    proven.last_commit = proof->commit;
+    proven.saved_until = proven.committed.saved_until = proof->saved_until;
+  }
+  return proven;
+}
+
+Ledger proven_with(Ledger ledger, std::span<const Vote* const> votes) {
+  for (const Vote* vote : votes) {
+    ledger = with_confirmation(std::move(ledger), *vote);
+  }
+  ledger = proven_part_of(std::move(ledger));
+  for (const Vote* vote : votes) {
+    const Instant before = ledger.saved_until;
+    ledger = with_older_proof(std::move(ledger), Proof{vote->confirmed, vote->confirmed_until});
+    // A host is told of a commit only if another can prove it too.
+    ledger.announceable_until = ledger.saved_until > before ? ledger.saved_until : ledger.announceable_until;
+  }
+  for (const Vote* vote : votes) {
+    ledger = with_older_proof(std::move(ledger), proof_in(vote->ledger()));
   }
   return ledger;
 }
@@ -105,11 +135,9 @@ Ledger saved_part_of(const Ledger& newest, const std::map<HostId, Vote>& votes) 
   if (newest.electorates.empty()) {
     return newest;
   }
-  Ledger ledger = ledger_to_go_by(newest, votes);
-  for (const auto& [host, vote] : votes) {
-    ledger = with_confirmation(std::move(ledger), vote);
-  }
-  return proven_part_of(std::move(ledger));
+  std::vector<const Vote*> all;
+  std::ranges::transform(votes, std::back_inserter(all), [](const auto& each) { return &each.second; });
+  return proven_with(ledger_to_go_by(newest, votes), all);
 }
 
 std::optional<Proof> proof_in(const Ledger& ledger) {
@@ -118,19 +146,21 @@ std::optional<Proof> proof_in(const Ledger& ledger) {
 }
 
 bool has_proof(const Vote& vote, const Ledger& saved) {
-  const Ledger own = proven_part_of(with_confirmation(vote.ledger(), vote));
+  const Ledger own = proven_with(vote.ledger(), std::array{&vote});
   return own.saved_until >= saved.saved_until && (own.outcome || !saved.outcome) && !have_parted(own, saved);
 }
 
 bool lacks_proof(const Vote& vote, const Ledger& saved) {
   const std::optional<Proof> proof = proof_in(saved);
-  return proof && descends_from(vote.ledger(), proof->commit) && !has_proof(vote, saved) &&
-         std::max(vote.confirmed, vote.ledger().last_commit.value_or(Version{})) < proof->commit;
+  return proof && descends_from(vote.ledger(), proof->commit) && !has_proof(vote, saved);
 }
 
-Instant saved_beside_lone_host(const Ledger& ledger, const std::map<HostId, Vote>& others,
-                               std::optional<Instant> announced) {
-  Instant known = announced.value_or(ledger.announceable_until);
+bool may_forget_proof(const Vote& vote, const Ledger& saved) {
+  return has_proof(vote, saved) && std::max(vote.ledger().announceable_until, vote.confirmed_until) < saved.saved_until;
+}
+
+Instant saved_beside_lone_host(const Ledger& ledger, const std::map<HostId, Vote>& others) {
+  Instant known = ledger.announceable_until;
   for (const auto& [host, vote] : others) {
     known = std::max(known, proven_part_of(vote.accepted.value_or(History{}).ledger).saved_until);
   }

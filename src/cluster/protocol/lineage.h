@@ -19,7 +19,8 @@ Ledger proven_part_of(Ledger ledger);
 
 // What a command that commits nothing may call saved, if `newest` is the newest of `votes`. It is no less than a
 // coordinator has announced, if any voter of that time answers. If all answer, as many can prove it as keep a copy.
-// Before the command says so, it must give proof_in the result to each host that lacks_proof.
+// Before the command says so, it must give proof_in the result to each host that lacks_proof. If two then
+// have it, it must also give that to each that may_forget_proof.
 Ledger saved_part_of(const Ledger& newest, const std::map<HostId, Vote>& votes);
 
 // Nothing if the ledger proves no commit, or is of a format that does not say what that saved.
@@ -29,14 +30,15 @@ std::optional<Proof> proof_in(const Ledger& ledger);
 bool lacks_proof(const Vote& vote, const Ledger& saved);
 // Whether it does show that.
 bool has_proof(const Vote& vote, const Ledger& saved);
+// Whether it does, but does not know that another host can too. It would call less saved if it went on alone.
+bool may_forget_proof(const Vote& vote, const Ledger& saved);
 
 // Whether the ledger is that commit's own, or goes on from it.
 bool descends_from(const Ledger& ledger, const Version& commit);
 
 // What stays saved when one host goes on alone from `ledger`, which the others may lack. What only the lone host can
-// prove is not saved. A coordinator that has `announced` nothing itself goes by what the ledger says may have been.
-Instant saved_beside_lone_host(const Ledger& ledger, const std::map<HostId, Vote>& others,
-                               std::optional<Instant> announced);
+// prove is not saved.
+Instant saved_beside_lone_host(const Ledger& ledger, const std::map<HostId, Vote>& others);
 
 // What a run of so many hosts starts from. Its first ledger needs a quorum of them, as any other does of the last.
 History founding_history(uint32_t hosts);

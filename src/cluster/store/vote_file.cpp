@@ -231,9 +231,12 @@ void VoteFile::save(HostId host, Vote vote) {
 }
 
 void VoteFile::confirm(Version commit, Instant saved_until) {
-  if (commit <= vote_.confirmed) {
+  if (commit <= vote_.confirmed && saved_until <= vote_.confirmed_until) {
     return;
   }
+  // Both are of the vote's history, in which a lone host's later commit may call less saved.
+  commit = std::max(commit, vote_.confirmed);
+  saved_until = std::max(saved_until, vote_.confirmed_until);
   const fs::path path = folder_ / kConfirmedFile;
   const std::string contents = seal(kConfirmedKind, encode(Confirmed{commit, saved_until}));
   const DiskWait waiting(path);

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "cluster/detached/detaching.h"
 #include "cluster/detached/host_change.h"
+#include "cluster/detached/onlooker.h"
 #include "schedules/storm/storm.h"
 
 namespace simclock::schedules {
@@ -214,8 +215,12 @@ void Storm::stop() {
   const bool is_detached = before.custody.is_with_hosts();
   term_asked_to_stop_ = before.custody.term + running({Verb::kDetach}).size();
   may_be_halted_ = true;
-  const auto body = [](const Invocation& invocation) {
-    return Summary{.status = stop_run("/cluster.yaml", kRun, invocation.results) ? "stopped" : "not running"};
+  const auto body = [this](const Invocation& invocation) {
+    Onlooker onlooker("/cluster.yaml", invocation.results, kRun);
+    // It cannot tell a term that began before it had first heard the hosts from one that began before it was given.
+    world_.scheduler.at_once(
+        [this] { term_asked_to_stop_ = std::max(term_asked_to_stop_, chronicle_.ledger_on_disks().custody.term); });
+    return Summary{.status = stop_found_run(std::move(onlooker)) ? "stopped" : "not running"};
   };
   give(Verb::kStop, stays_at_home_ ? home_ : nullptr, body, [=, this](const Summary& summary) {
     const Ledger ledger = chronicle_.ledger_on_disks();
