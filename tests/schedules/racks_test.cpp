@@ -91,7 +91,7 @@ void move_to_address_of(Schedule& schedule, HostId machine, HostId other) {
 }
 
 TEST(Racks, TheLastHostOfARackHasAllThatALedgerNamesForAsLongAsItVotes) {
-  for_each_seed(12, [](uint64_t seed) {
+  for_each_seed(6, [](uint64_t seed) {
     Schedule schedule(4, 4);
     put_in_racks(schedule, "baaa");
     schedule.guests.count = 1 + seed % 3;

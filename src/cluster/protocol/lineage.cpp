@@ -46,30 +46,31 @@ Ledger with_confirmation(Ledger ledger, const Vote& vote) {
   return ledger;
 }
 
-// A host that goes on alone calls saved only what it knew the other to prove. So an older proof may say more than
-// `proven` does, and a command may have gone by it.
-Ledger with_older_proof(Ledger proven, const std::optional<Proof>& proof) {
-  if (proof && proof->saved_until > proven.saved_until && proof->saved_until <= proven.shown_until &&
-      descends_from(proven, proof->commit)) {
-    proven.last_commit = proof->commit;
-    proven.saved_until = proven.committed.saved_until = proof->saved_until;
-  }
-  return proven;
-}
-
+// What the ledger and the votes prove together.
 Ledger proven_with(Ledger ledger, std::span<const Vote* const> votes) {
   for (const Vote* vote : votes) {
     ledger = with_confirmation(std::move(ledger), *vote);
   }
   ledger = proven_part_of(std::move(ledger));
+  // A host that goes on alone calls saved only what it knew the other to prove. So an older proof may say more, and a
+  // command may have gone by it.
+  const auto heed = [&, last = ledger.last_commit](const std::optional<Proof>& proof) {
+    const bool says_more = proof && proof->commit <= last && proof->saved_until > ledger.saved_until &&
+                           proof->saved_until <= ledger.shown_until && descends_from(ledger, proof->commit);
+    if (says_more) {
+      ledger.last_commit = proof->commit;
+      ledger.saved_until = ledger.committed.saved_until = proof->saved_until;
+    }
+    return says_more;
+  };
   for (const Vote* vote : votes) {
-    const Instant before = ledger.saved_until;
-    ledger = with_older_proof(std::move(ledger), Proof{vote->confirmed, vote->confirmed_until});
     // A host is told of a commit only if another can prove it too.
-    ledger.announceable_until = ledger.saved_until > before ? ledger.saved_until : ledger.announceable_until;
+    if (heed(Proof{vote->confirmed, vote->confirmed_until})) {
+      ledger.announceable_until = ledger.saved_until;
+    }
   }
   for (const Vote* vote : votes) {
-    ledger = with_older_proof(std::move(ledger), proof_in(vote->ledger()));
+    heed(proof_in(vote->ledger()));
   }
   return ledger;
 }
