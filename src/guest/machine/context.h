@@ -86,6 +86,8 @@ class Context {
   uint32_t x87_site = 0;  // Of the last x87 instruction, as `fnstenv` gives it.
   uint32_t pauses = 0;    // In its last run.
 
+  uint32_t length_of_wait = 0;  // For a lock, so far, in bursts and pauses.
+
   // For finding a wait with no `pause`, on several cores.
   enum class Wait : uint8_t { kNone, kOnOwnMemory, kOnSharedMemory };
   uint32_t state_at_last_stop = 0;  // A hash of its registers, if that burst used up its budget.

@@ -142,22 +142,30 @@ SIMCLOCK_INLINE_WHEN_LINKED Burst ModelledComputing::run(Thread& thread) {
 
 void ModelledComputing::look_for_locks(Thread& thread, const Stop& stop) {
   if (has_found_a_lock_taken(thread.context, stop)) {
-    brief_bursts_left_ = kBriefBursts;
+    brief_.note_waiting();
     has_found_lock_ = true;
+    thread.context.length_of_wait += thread.context.pauses;
   }
   // Whether a clock read stops depends on the grants, so the registers must not be looked at there.
   if (stop.kind == Stop::Kind::kClockRead) {
     return;
   }
   const machine::AddressSpace& memory = *thread.process().memory;
-  if (std::exchange(has_found_lock_, false) && brief_across_processes_ < kBriefBursts / 2 &&
+  if (uint32_t& length = thread.context.length_of_wait; has_found_lock_ || thread.context.wait != Wait::kNone) {
+    ++length;
+  } else if (length > 0) {
+    brief_.note_end_of_wait(std::exchange(length, 0));
+  }
+  if (std::exchange(has_found_lock_, false) && brief_across_processes_ < BriefBursts::kLongSpell / 2 &&
       may_be_of_shared_memory(thread.context.registers, memory)) {
-    brief_across_processes_ = kBriefBursts;
+    brief_across_processes_ = BriefBursts::kLongSpell;
   }
   if (kernel_.machine().clock().cores > 1) {
     const Wait ended = follow_bare_wait(thread.context, stop, memory);
-    brief_bursts_left_ = ended != Wait::kNone ? kBriefBursts : brief_bursts_left_;
-    brief_across_processes_ = ended == Wait::kOnSharedMemory ? kBriefBursts : brief_across_processes_;
+    if (ended != Wait::kNone) {
+      brief_.note_waiting();
+    }
+    brief_across_processes_ = ended == Wait::kOnSharedMemory ? BriefBursts::kLongSpell : brief_across_processes_;
   }
 }
 
@@ -193,10 +201,9 @@ Duration ModelledComputing::allowance_for(Thread& thread) {
     }
   }
   // Changing process takes much real time, which only a lock between processes is worth.
-  const Duration usual =
-      (is_one_process ? brief_bursts_left_ : brief_across_processes_) > 0 ? kBriefBurst : kSharedBurst;
+  const bool is_brief = brief_.is_next_brief();
+  const Duration usual = (is_one_process ? is_brief : brief_across_processes_ > 0) ? kBriefBurst : kSharedBurst;
   brief_across_processes_ = std::max(brief_across_processes_ - 1, 0);
-  brief_bursts_left_ = std::max(brief_bursts_left_ - 1, 0);
   // At random, so that bursts do not all end at the same point of a loop.
   return std::min(end - kernel_.now(),
                   may_contend_for_a_lock(thread) ? Duration{random_.below(2 * usual.count())} : kLongestBurst);

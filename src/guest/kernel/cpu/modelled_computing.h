@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "guest/kernel/core/thread.h"
+#include "guest/kernel/cpu/brief_bursts.h"
 #include "guest/kernel/cpu/burst.h"
 #include "guest/machine/pricing/guest_sampling.h"
 
@@ -23,9 +24,8 @@ class ModelledComputing {
   static constexpr Duration kLongestBurst = 50us;
   // On average, while another core runs a thread that may share memory with it.
   static constexpr Duration kSharedBurst = 2us;
-  // The same for so many bursts after a thread has found a lock taken. Most holds would lie within a usual one, unseen.
+  // The same for a spell after a thread has found a lock taken. Most holds would lie within a usual one, unseen.
   static constexpr Duration kBriefBurst = 40ns;
-  static constexpr int32_t kBriefBursts = 1024;
 
   explicit ModelledComputing(Kernel& kernel);
 
@@ -46,8 +46,8 @@ class ModelledComputing {
   Kernel& kernel_;
   uint64_t ns_per_work_ = 0;  // These two have 32 bits of fraction.
   uint64_t work_per_ns_ = 0;
-  int32_t brief_bursts_left_ = 0;
-  int32_t brief_across_processes_ = 0;  // The same, since a lock in shared memory was found taken.
+  BriefBursts brief_;
+  int32_t brief_across_processes_ = 0;  // Those left, since a lock in shared memory was found taken.
   bool has_found_lock_ = false;         // In any part of this burst.
   Random random_;
   machine::GuestSampling sampling_;

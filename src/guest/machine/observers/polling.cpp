@@ -4,6 +4,7 @@
 #include <boost/container/static_vector.hpp>
 #include <tuple>
 
+#include "base/hash.h"
 #include "guest/machine/decoded.h"
 #include "guest/machine/translation/guest_instruction.h"
 #include "guest/machine/translation/memory_use.h"
@@ -33,10 +34,12 @@ Step step_of(const GuestInstruction& instruction, const Decoded& decoded) {
   return step;
 }
 
-// Empty unless the code comes back soon, with no call, and by no conditional jump but its last.
-Loop loop_at(uint64_t start) {
+// Empty unless the code comes back soon, with no call, and by no conditional jump but its last. It widens `read` to all
+// the code that it has looked at.
+Loop loop_at(uint64_t start, Range& read) {
   Loop loop;
   for (uint64_t address = start; loop.size() < loop.capacity();) {
+    read = {std::min(read.start, address), std::max(read.end, address + kLongestInstruction)};
     const auto code = UserPtr<std::array<uint8_t, kLongestInstruction>>{address}.read();
     const std::optional<Decoded> decoded = code ? Decoded::from(*code) : std::nullopt;
     GuestInstruction next;
@@ -56,16 +59,13 @@ Loop loop_at(uint64_t start) {
   return {};
 }
 
-}  // namespace
-
-bool is_polling_loop(uint64_t start) {
-  const Loop loop = loop_at(start);
+bool polls(const Loop& loop) {
   RegisterSet changing = 0;  // From one round to the next, by the loop's own doing.
   for (const Step& step : loop) {
     changing |= step.operation.outputs;
   }
   RegisterSet polled = 0;
-  bool polls = false;
+  bool branches_on_it = false;
   for (const Step& step : loop) {
     const Operation& operation = step.operation;
     if ((operation.address_inputs & changing) != 0) {
@@ -76,11 +76,38 @@ bool is_polling_loop(uint64_t start) {
                                  });
     const bool changes = reads_own_store || (!step.exchanges && (operation.inputs & changing) != 0);
     const bool is_polled = !changes && (operation.loads || (operation.inputs & polled) != 0);
-    polls |= is_polled && operation.branch == Operation::Branch::kConditional;
+    branches_on_it |= is_polled && operation.branch == Operation::Branch::kConditional;
     changing = changes ? changing | operation.outputs : changing & ~operation.outputs;
     polled = is_polled ? polled | operation.outputs : polled & ~operation.outputs;
   }
-  return polls;
+  return branches_on_it;
+}
+
+}  // namespace
+
+// A thread in brief bursts is stopped twice running in nearly every loop that it enters, and decoding one takes as long
+// as ten bursts. So verdicts are kept, by the code alone, which makes them the same whatever this process has seen.
+bool is_polling_loop(uint64_t start) {
+  struct Verdict {
+    uint64_t code_hash = 0;
+    bool polls = false;
+  };
+  static constinit std::array<Verdict, 1024> verdicts;
+  constexpr size_t kBytesBefore = 64, kBytesKnown = 240;
+
+  const Range known{start - kBytesBefore, start - kBytesBefore + kBytesKnown};
+  const auto code = UserPtr<std::array<uint8_t, kBytesKnown>>{known.start}.read();
+  const uint64_t hash = code ? hash64(*code) : 0;
+  Verdict& verdict = verdicts[hash % verdicts.size()];
+  if (code && verdict.code_hash == hash) {
+    return verdict.polls;
+  }
+  Range read{start, start};
+  const bool found = polls(loop_at(start, read));
+  if (code && known.contains(read.start, read.size())) {
+    verdict = {hash, found};
+  }
+  return found;
 }
 
 }  // namespace simclock::machine
