@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "guest/machine/layout.h"
 #include "guest/machine/mappable.h"
+#include "guest/machine/memory/blank_pages.h"
 #include "guest/machine/memory/fault_probes.h"
 #include "guest/machine/memory/region_table.h"
 #include "guest/machine/memory/store_watch.h"
@@ -188,6 +189,8 @@ class AddressSpace {
   // Visits runs that hold every written page that `touched` lacks. They may hold some that it has, too.
   // `holder` is the host process that has its pages, or 0 for this one.
   void for_each_uncounted(Range range, int holder, const std::function<void(Range)>& visit) const;
+  // For a checkpoint, in its own host process.
+  void give_back_blank_pages() const { blank_pages_.give_back(*this); }
 
  private:
   friend class HostProcesses;
@@ -230,6 +233,7 @@ class AddressSpace {
   Lineage lineage_;
   int64_t faults_at_last_count_ = kUnknownFaults;  // Those of its host process.
   mutable StoreWatch store_watch_;                 // It only follows what the host has open.
+  mutable BlankPages blank_pages_;
 };
 
 }  // namespace simclock::machine

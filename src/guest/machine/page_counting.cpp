@@ -54,7 +54,17 @@ void AddressSpace::for_each_uncounted(Range range, int holder, const std::functi
 }
 
 void AddressSpace::count_pages(Range range) {
-  for_each_uncounted(range, has_turn() ? 0 : host_->pid, [this](Range run) { touched.add(run); });
+  // Code that runs in place would be charged for the host's second fault.
+  const bool gives_back = Machine::current().execution() != Execution::kInPlace;
+  for_each_uncounted(range, has_turn() ? 0 : host_->pid, [&](Range run) {
+    if (gives_back) {
+      touched.for_each_gap_in(run, [this](Range fresh) { blank_pages_.note_new(fresh); });
+    }
+    touched.add(run);
+  });
+  if (blank_pages_.is_due() && has_turn()) {
+    give_back_blank_pages();
+  }
 }
 
 void AddressSpace::count_pages() {

@@ -123,6 +123,9 @@ bool has_more_own_bytes_than(const AddressSpace& space, uint64_t limit) {
 void save_private_pages(const AddressSpace& space, Family* family, ByteSink& image) {
   OwnPages pages;
   bool is_watched = false;
+  if (family != nullptr) {
+    space.give_back_blank_pages();
+  }
   for (const Region& region : space.regions().all()) {
     std::optional<WriteWatch> watch;
     TouchedPages recent;

@@ -103,6 +103,18 @@ void TouchedPages::append_runs_in(Range range, std::vector<Range>& runs) const {
   }
 }
 
+void TouchedPages::for_each_gap_in(Range range, const std::function<void(Range)>& visit) const {
+  for (const Interval& run : overlapping(runs_->all, range)) {
+    if (range.start < run.lower()) {
+      visit({range.start, run.lower()});
+    }
+    range.start = run.upper();
+  }
+  if (!range.empty()) {
+    visit(range);
+  }
+}
+
 void TouchedPages::append_shared_runs_in(Range range, std::vector<Range>& runs) const {
   for (const auto& [run, fork] : runs_->shared& Interval{range.start, range.end}) {
     runs.push_back({run.lower(), run.upper()});

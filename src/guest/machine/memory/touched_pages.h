@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -35,6 +36,7 @@ class TouchedPages {
   [[nodiscard]] uint64_t peak_bytes() const { return peak_bytes_; }
   [[nodiscard]] size_t run_count() const;
   void append_runs_in(Range range, std::vector<Range>& runs) const;
+  void for_each_gap_in(Range range, const std::function<void(Range)>& visit) const;
   void append_shared_runs_in(Range range, std::vector<Range>& runs) const;
   // The first part of the range in which new pages could turn up. Short runs of known ones do not end it, since it is
   // quicker to look through those than to ask the host again.
