@@ -107,7 +107,7 @@ std::optional<Done> Foreman::join(Share share, Done done) {
 }
 
 std::optional<Heartbeat> Foreman::join(Share share, Heartbeat heartbeat) {
-  Heartbeat whole{.seen_running = std::move(heartbeat.seen_running)};
+  Heartbeat whole{.seen_running = std::move(heartbeat.seen_running), .tasks = std::move(heartbeat.tasks)};
   heartbeats_[share] = std::move(heartbeat);
   if (heartbeats_.size() < shares_) {
     return std::nullopt;
@@ -117,6 +117,7 @@ std::optional<Heartbeat> Foreman::join(Share share, Heartbeat heartbeat) {
   whole.hindrances = std::exchange(first.hindrances, {});
   whole.cores = first.cores;
   whole.usage.absent = first.usage.absent;
+  whole.usage.machine = first.usage.machine;
   for (const auto& [each, its] : heartbeats_) {
     std::ranges::copy(its.progress.workers, std::back_inserter(whole.progress.workers));
     whole.progress.messages_sent += its.progress.messages_sent;

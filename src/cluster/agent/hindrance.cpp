@@ -19,4 +19,12 @@ Hindrance find_hindrance(const engine::HostProgress& progress) {
   return {worker->task, worker->running};
 }
 
+Task task_of(const engine::WorkerProgress& worker, const engine::HostProgress& progress) {
+  if (!worker.waiting_for) {
+    return worker.task;
+  }
+  const bool is_near = std::ranges::count(progress.workers, worker.waiting_for, &engine::WorkerProgress::worker) > 0;
+  return is_near ? Task::kKeepingStep : Task::kOtherHosts;
+}
+
 }  // namespace simclock::cluster

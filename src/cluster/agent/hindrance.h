@@ -8,4 +8,7 @@ namespace simclock::cluster {
 // waiting for. The host must have workers.
 Hindrance find_hindrance(const engine::HostProgress& progress);
 
+// One that waits for a worker of the same host is keeping step.
+Task task_of(const engine::WorkerProgress& worker, const engine::HostProgress& progress);
+
 }  // namespace simclock::cluster

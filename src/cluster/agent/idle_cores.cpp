@@ -3,16 +3,22 @@
 #include <re2/re2.h>
 
 #include <algorithm>
+#include <ctime>
 #include <thread>
 #include <utility>
 
 #include "cluster/agent/core_claim.h"
+#include "cluster/agent/machine.h"
 #include "cluster/store/disk.h"
 
 namespace simclock::cluster {
+namespace {
+
+constexpr Duration kTick = 10ms;
+
+}  // namespace
 
 void IdleCores::note(const std::string& stat, WallTime now) {
-  constexpr Duration kTick = 10ms;
   static const RE2 kLine(R"(\ncpu(\d+) \d+ \d+ \d+ (\d+) (\d+))");
   const uint64_t half = std::max<uint64_t>((now - std::exchange(noted_at_, now) + kTick) / 2 / kTick, 1);
   idle_.clear();
@@ -40,6 +46,27 @@ uint32_t count_busy_cores() {
     std::erase_if(busy, [&](int cpu) { return idle.contains(cpu) && !claim.is_anothers(cpu); });
   }
   return busy.size();
+}
+
+MachineTime measure_machine_time() {
+  static const RE2 kLine(R"(\ncpu(\d+) (\d+) (\d+) (\d+) (\d+) (\d+) (\d+) (\d+) (\d+))");
+  const std::vector<int> allowed = allowed_cpus();
+  const std::string stat = read_if_offered("/proc/stat");
+  MachineTime time{.agent = std::clock() * (Duration(1s) / CLOCKS_PER_SEC)};
+  re2::StringPiece rest(stat);
+  int cpu = 0;
+  std::array<int64_t, 8> ticks{};
+  auto& [user, nice, system, idle, disk, interrupts, soft_interrupts, stolen] = ticks;
+  while (RE2::FindAndConsume(&rest, kLine, &cpu, &user, &nice, &system, &idle, &disk, &interrupts, &soft_interrupts,
+                             &stolen)) {
+    if (std::ranges::binary_search(allowed, cpu)) {
+      time.busy += (user + nice + system + interrupts + soft_interrupts) * kTick;
+      time.idle += idle * kTick;
+      time.awaiting_disk += disk * kTick;
+      time.stolen += stolen * kTick;
+    }
+  }
+  return time;
 }
 
 }  // namespace simclock::cluster

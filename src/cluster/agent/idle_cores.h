@@ -4,7 +4,7 @@
 #include <set>
 #include <string>
 
-#include "base/time.h"
+#include "cluster/protocol/messages.h"
 
 namespace simclock::cluster {
 
@@ -27,5 +27,8 @@ class IdleCores {
 
 // Those of this process's cores that other programs keep busy, or that other runs have claimed. It takes 12 or 24 ms.
 uint32_t count_busy_cores();
+
+// Since the machine started, and this process.
+MachineTime measure_machine_time();
 
 }  // namespace simclock::cluster

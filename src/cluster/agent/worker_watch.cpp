@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "cluster/agent/hindrance.h"
+#include "cluster/agent/idle_cores.h"
 #include "cluster/agent/machine.h"
 #include "cluster/store/disk.h"
 
@@ -25,7 +26,9 @@ void WorkerWatch::glance(const engine::HostProgress& progress, WallTime now) {
   if (!progress.workers.empty()) {
     hindrances_.push_back(find_hindrance(progress));
   }
+  const Duration span = now - std::exchange(tasks_seen_at_, now);
   for (const engine::WorkerProgress& worker : progress.workers) {
+    tasks_[task_of(worker, progress)] += span;
     if (worker.running) {
       seen_running_.push_back(*worker.running);
     }
@@ -33,7 +36,7 @@ void WorkerWatch::glance(const engine::HostProgress& progress, WallTime now) {
 }
 
 const WorkerUsage& WorkerWatch::measure() {
-  usage_ = {.absent = usage_.absent};
+  usage_ = {.absent = usage_.absent, .machine = measure_machine_time()};
   std::istringstream children(read_if_offered(fmt::format("/proc/self/task/{}/children", gettid())));
   std::vector<pid_t> workers;
   for (pid_t worker = 0; children >> worker;) {
@@ -53,7 +56,8 @@ const WorkerUsage& WorkerWatch::measure() {
 
 Heartbeat WorkerWatch::next_heartbeat(engine::HostProgress progress, std::optional<CoreCount> cores) {
   usage_.peak_memory_bytes = memory_.peak_bytes();
-  return {std::move(progress), usage_, std::exchange(seen_running_, {}), std::exchange(hindrances_, {}), cores};
+  return {std::move(progress),      usage_, std::exchange(seen_running_, {}), std::exchange(hindrances_, {}), cores,
+          std::exchange(tasks_, {})};
 }
 
 }  // namespace simclock::cluster

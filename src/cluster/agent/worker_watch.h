@@ -21,6 +21,8 @@ class WorkerWatch {
   WorkerMemory memory_;
   std::vector<GuestId> seen_running_;
   std::vector<Hindrance> hindrances_;
+  std::map<Task, Duration> tasks_;
+  WallTime tasks_seen_at_ = WallClock::now();
   WallTime glanced_at_ = WallClock::now();
 };
 

@@ -16,6 +16,8 @@ namespace {
 constexpr const char* kInterrupted = "interrupted, and taking a last checkpoint";
 constexpr double kSecondsBetweenLines = 0.1;
 constexpr double kSecondsBetweenAccounts = 1;
+// So the file grows no faster with more hosts.
+constexpr double kHostsToldInASecond = 8;
 constexpr size_t kMostGuestsInALine = 10;
 // Running hosts are heard from every 100 ms.
 constexpr Duration kSilenceWorthNaming = 700ms;
@@ -176,6 +178,7 @@ void Reporter::on_plan(const Hosts& members, const engine::Plan& plan) {
   }
   board_.begin_epoch(plan);
   hindrances_.begin_epoch(plan.shares_memory);
+  host_times_.begin_epoch();
   for (HostId host = 0; host < hosts_.size(); ++host) {
     HostEntry& entry = hosts_[host];
     entry.guests = entry.workers = 0;
@@ -191,6 +194,7 @@ void Reporter::on_plan(const Hosts& members, const engine::Plan& plan) {
 void Reporter::on_heartbeat(HostId host, const Heartbeat& heartbeat, bool stalled) {
   board_.update(host, heartbeat.progress, stalled, WallClock::now());
   hindrances_.add(host, heartbeat.hindrances);
+  host_times_.add(host, heartbeat, WallClock::now());
   uint64_t& peak = usage_[host_name(host)].peak_memory_bytes;
   peak = std::max(peak, heartbeat.usage.peak_memory_bytes);
 }
@@ -316,6 +320,10 @@ void Reporter::append(ProgressLine line, bool is_last) {
   }
   if (is_last || untold_wall_time_.total() >= kSecondsBetweenAccounts) {
     line.wall_time = std::exchange(untold_wall_time_, {}).abridged(kMostGuestsInALine);
+    if (is_last || line.wall_seconds >= hosts_told_at_ + static_cast<double>(hosts_.size()) / kHostsToldInASecond) {
+      hosts_told_at_ = line.wall_seconds;
+      line.hosts = host_times_.take();
+    }
   }
   folder_.append(last_line_ = std::move(line));
 }

@@ -6,6 +6,7 @@
 
 #include "cluster/coordinator/account.h"
 #include "cluster/coordinator/hindrance_tally.h"
+#include "cluster/coordinator/host_tally.h"
 #include "cluster/coordinator/progress_board.h"
 #include "cluster/protocol/leader.h"
 #include "cluster/results/results_folder.h"
@@ -82,6 +83,8 @@ class Reporter {
   HindranceTally hindrances_{scenario_};
   WallTimeUse wall_time_;
   WallTimeUse untold_wall_time_;  // The part of that which is in no line yet.
+  HostTally host_times_;
+  double hosts_told_at_ = earlier_.wall_seconds;
   bool summary_is_stale_ = true;
   std::optional<Instant> rival_saved_until_;
   std::optional<Ledger> shown_ledger_;

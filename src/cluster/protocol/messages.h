@@ -262,6 +262,16 @@ struct Trouble {
   SIMCLOCK_FIELDS(kind, reason, peer)
 };
 
+// Summed over the cores that an agent may use, whoever used them.
+struct MachineTime {
+  Duration busy{};
+  Duration agent{};  // The part of that in which the agent relayed, hashed and copied.
+  Duration idle{};
+  Duration awaiting_disk{};
+  Duration stolen{};  // By a hypervisor.
+  SIMCLOCK_FIELDS(busy, agent, idle, awaiting_disk, stolen)
+};
+
 // Summed over a host's workers.
 struct WorkerUsage {
   uint64_t memory_bytes = 0;
@@ -269,7 +279,8 @@ struct WorkerUsage {
   Duration running{};
   Duration queued{};  // Ready to run, while something else had the core.
   Duration absent{};  // Not a sum: the whole host stood still, as under a CPU quota or a busy hypervisor.
-  SIMCLOCK_FIELDS(memory_bytes, peak_memory_bytes, running, queued, absent)
+  MachineTime machine;
+  SIMCLOCK_FIELDS(memory_bytes, peak_memory_bytes, running, queued, absent, machine)
 };
 
 // What a host's clock was waiting for at one moment.
@@ -291,7 +302,8 @@ struct Heartbeat {
   std::vector<GuestId> seen_running;  // At each look since the last heartbeat: a profile of the guests.
   std::vector<Hindrance> hindrances;  // At the same looks.
   std::optional<CoreCount> cores;
-  SIMCLOCK_FIELDS(progress, usage, seen_running, hindrances, cores)
+  std::map<Task, Duration> tasks;  // Of all its workers, by those looks.
+  SIMCLOCK_FIELDS(progress, usage, seen_running, hindrances, cores, tasks)
 };
 
 // Of a traced guest that has long held its worker. They may never be saved.

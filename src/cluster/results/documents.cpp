@@ -108,8 +108,9 @@ SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_s
                    coordinator, verdict, checks, holds_state, state_folder, cluster_file_is_hint, cause, study_mark)
 SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid, rack, added)
 SIMCLOCK_JSON_KEYS(WallTimeUse, by_cause, by_guest)
+SIMCLOCK_JSON_KEYS(HostTime, workers, busy, cores)
 SIMCLOCK_JSON_KEYS(ProgressLine, wall_seconds, virtual_ns, saved_until_ns, packets, checkpoint_ns, epoch, activity,
-                   held_by_host, held_by_guest, note, wall_time)
+                   held_by_host, held_by_guest, note, wall_time, hosts)
 SIMCLOCK_JSON_KEYS(Usage::Guest, name, system_calls, tcp_retransmits, tcp_timeouts, kernel_bytes, real_cpu_seconds,
                    chores)
 SIMCLOCK_JSON_KEYS(Usage::Host, name, waited_seconds, held_back_seconds, peak_memory_bytes)
@@ -179,6 +180,9 @@ std::string to_json_text(const Document& document, int indent) {
   if constexpr (std::is_same_v<Document, ProgressLine>) {
     if (document.wall_time.by_cause.empty()) {
       json.erase("wall_time");
+    }
+    if (document.hosts.empty()) {
+      json.erase("hosts");
     }
   }
   // Warnings may quote a guest, whose bytes need not be text.

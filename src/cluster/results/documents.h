@@ -138,6 +138,7 @@ struct ProgressLine {
   std::string held_by_guest;
   std::string note;             // For people: what is amiss, if anything.
   WallTimeUse wall_time;        // Since the last line that has it. Left out if empty.
+  HostTimes hosts;              // Likewise.
   bool is_interrupted = false;  // This is not written.
 };
 

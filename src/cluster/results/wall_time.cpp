@@ -34,6 +34,17 @@ WallTimeUse WallTimeUse::abridged(size_t most_guests) const {
   return {abridge(by_cause, by_cause.size()), abridge(by_guest, most_guests)};
 }
 
+HostTime HostTime::abridged() const {
+  const auto rounded = [](double seconds) { return std::round(seconds * 1e3) / 1e3; };
+  HostTime kept = *this;
+  std::ranges::transform(busy, kept.busy.begin(), rounded);
+  for (WallTimeUse::Seconds* parts : {&kept.workers, &kept.cores}) {
+    std::ranges::for_each(*parts, [&](auto& part) { part.second = rounded(part.second); });
+    std::erase_if(*parts, [](const auto& part) { return part.second == 0; });
+  }
+  return kept;
+}
+
 std::string cause_name(Task task) {
   static constexpr std::array kNames{
       "starting", "programs", "kernel",      "translating", "pricing",      "switching",   "host_files",  "vms",

@@ -22,6 +22,18 @@ struct WallTimeUse {
   [[nodiscard]] WallTimeUse abridged(size_t most_guests) const;
 };
 
+// What one host did meanwhile, in seconds.
+struct HostTime {
+  WallTimeUse::Seconds workers;  // By cause, summed over all of them.
+  std::vector<double> busy;      // For each worker, the time in which it did not wait.
+  WallTimeUse::Seconds cores;    // As Linux counts them.
+
+  // To the millisecond, and without the causes that took less.
+  [[nodiscard]] HostTime abridged() const;
+};
+
+using HostTimes = std::map<std::string, HostTime>;
+
 std::string cause_name(Task task);
 
 // The largest first.

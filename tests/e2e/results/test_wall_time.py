@@ -35,6 +35,22 @@ def test_a_computing_guest_is_named_and_the_causes_add_up(simclock, hosts):
     assert "wall time went to: " in said and "programs " in said and "most of it: hog " in said
 
 
+def test_progress_says_what_each_hosts_workers_and_cores_did(simclock):
+    run = simclock.run(ONE_HOG, hosts=2, cores=1, set=["guests.hog.host=1", "guests.sleeper.host=0"])
+    told = [line["hosts"] for line in run.progress if "hosts" in line]
+
+    def total(host, part, key):
+        return sum(hosts[host][part].get(key, 0) for hosts in told if host in hosts)
+
+    def busy(host):
+        return sum(sum(hosts[host]["busy"]) for hosts in told if host in hosts)
+
+    assert total("host1", "workers", "programs") > total("host0", "workers", "programs")
+    assert total("host0", "workers", "other_hosts") > total("host1", "workers", "other_hosts")
+    assert run.progress[-1]["wall_seconds"] > busy("host1") > busy("host0")
+    assert total("host1", "cores", "busy") > total("host1", "cores", "agent") > 0
+
+
 def test_a_forked_childs_code_counts_as_the_programs(simclock):
     run = simclock.run(ONE_HOG, set="guests.hog.run=[perl, -e, 'wait if fork; $n++ while 1']")
     by_cause = wall_time(run)["by_cause"]
