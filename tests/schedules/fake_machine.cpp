@@ -1,9 +1,10 @@
-// What an agent learns from its own program file and its CPU.
+// What an agent learns from its own program file, its CPU and its disk.
 
 #include "cluster/agent/defects.h"
 #include "cluster/agent/machine.h"
 #include "cluster/agent/timing.h"
 #include "cluster/agent/traits.h"
+#include "cluster/store/disk.h"
 #include "schedules/world/world.h"
 
 namespace simclock::cluster {
@@ -11,6 +12,7 @@ namespace simclock::cluster {
 std::optional<std::string> find_defect() { return std::nullopt; }
 std::optional<std::string> find_defect_for_vms() { return std::nullopt; }
 std::filesystem::path worker_program() { return "/simclock-worker"; }
+uint64_t identify_folder(const std::filesystem::path&) { return 1 + schedules::world().machine().number; }
 uint64_t build_id() { return 1; }
 Duration time_cores() { return 30ms; }
 Traits measure_traits() { return {{"its CPU's undefined flags", schedules::world().machine().kind_of_cpu}}; }

@@ -277,6 +277,72 @@ TEST(Racks, ACopyOfADiskDoesNotTakeItsPlaceWhileItRestarts) {
   });
 }
 
+TEST(Racks, ACopyOfADiskThatIsFoundWhileItsOriginalIsOffHasNone) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(5, 5);
+    put_in_racks(schedule, "aabbc");
+    seed % 2 == 0 ? detach(schedule) : schedule.run();
+    await_saving(schedule, 5);
+    schedule.world.cut_power(*schedule.hosts[3]);
+    schedule.roll_back(0, schedule.hosts[3]->disk.back_up());
+    if (seed % 2 == 0) {
+      schedule.kill_agent(4);
+      schedule.start_agent(4);
+    }
+    schedule.start_agent(0);
+    schedule.run_for(10s);
+    EXPECT_EQ(racks_in_ledger(schedule).front(), '?');
+    EXPECT_EQ(add_in_rack(schedule, 0, "a").reason, "");
+    EXPECT_EQ(racks_in_ledger(schedule).front(), 'a');
+  });
+}
+
+TEST(Racks, HostsThatSwapAddressesInMidRunKeepTheirNames) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(5, 5);
+    put_in_racks(schedule, "ababa");
+    schedule.settings.copies = 3;
+    seed % 2 == 0 ? detach(schedule) : schedule.run();
+    await_saving(schedule, 5);
+    std::ranges::for_each(Hosts{1, 2}, [&](HostId host) { schedule.world.cut_power(*schedule.hosts[host]); });
+    std::swap(schedule.hosts[1]->name, schedule.hosts[2]->name);
+    schedule.start_agent(1);
+    schedule.run_up_to(3s);
+    schedule.start_agent(2);
+    schedule.run_for(8s);
+    EXPECT_EQ(seat_of(schedule, 1), 1U);
+    EXPECT_EQ(seat_of(schedule, 2), 2U);
+    schedule.finish(schedule.start_command(nullptr, [](const Invocation& invocation) {
+      return Summary{.status = change_hosts(invocation.results, invocation.cluster_file, kRun,
+                                            {HostRequest::Kind::kDrain, "host1"})};
+    }));
+    EXPECT_EQ(racks_in_ledger(schedule), "a-aba");
+  });
+}
+
+TEST(Racks, EachAdviceHelpsWhenMostAgentsStateOthers) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    put_in_racks(schedule, "abc");
+    Command& run = seed % 2 == 0 ? detach(schedule) : schedule.run();
+    await_saving(schedule, 3);
+    schedule.kill_agent(1);
+    restart_with_rack(schedule, 2, "e");
+    restart_with_rack(schedule, 1, "d");
+    const std::string reason = schedule.finish(seed % 2 == 0 ? attach(schedule) : run).reason;
+    EXPECT_THAT(reason, testing::HasSubstr("start its agent with `--rack c`. If it has, give it rack e in the file"));
+    if (seed / 2 == 0) {
+      put_in_racks(schedule, "ade");
+    } else {
+      restart_with_rack(schedule, 1, "b");
+      restart_with_rack(schedule, 2, "c");
+    }
+    schedule.resume(&run.machine);
+    await_takeover(schedule);
+    EXPECT_EQ(racks_in_ledger(schedule), seed / 2 == 0 ? "ade" : "abc");
+  });
+}
+
 TEST(Racks, AttachPassesOnThatOfAHostWithANewAddressAndOnlyChecksTheRest) {
   for_each_seed(4, [](uint64_t seed) {
     Schedule schedule(3, 3);

@@ -261,6 +261,7 @@ Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry&
               .rack = rack_,
               .had_sigterm = is_draining_,
               .data_folder = data_folder_,
+              .data_folder_id = identify_folder(data_folder_),
               .capacity = measure_capacity(data_folder_),
               .defect = is_draining_ && !is_counted_on() ? "its agent is being drained" : find_defect(),
               .defect_for_vms = find_defect_for_vms()};

@@ -95,12 +95,14 @@ Contact inquire(const AddressBook& address_book, HostId host, const std::vector<
       return other.host != address_book.address_of(host).host;
     });
   }
-  Contact contact;
+  Contact contact{.address = address_book.address_of(host)};
   try {
     contact.channel = address_book.call(host, inquiry, stop);
     contact.facts = hear<Facts>(*contact.channel, {address_book.host_timeout, stop});
     if (const auto failure = contact.facts.failure) {
       contact.reject(*failure);
+    } else if (contact.address != address_book.address_of(host)) {
+      contact.reject("its address changed during the call");
     }
   } catch (const NetworkError& error) {
     contact.reject(error.what());

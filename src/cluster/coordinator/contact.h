@@ -22,6 +22,7 @@ struct Contact {
   std::string problem;
   Facts facts;
   Joined joined;
+  HostAddress address;  // That was called.
 
   void reject(std::string why) {
     channel.reset();

@@ -501,7 +501,7 @@ void Coordinator::publish(const Ledger& ledger) {
 
 void Coordinator::on_joined(HostId host, const Contact& contact) {
   asked_to_join_.insert(host);
-  desk_.on_joined(host, contact.facts, contact.joined.vote.disk);
+  desk_.on_joined(host, contact);
   if (adopts_ && caught_up_) {
     send(host, {leader_.epoch(), Release{.is_from_adopted_run = true}});
   }

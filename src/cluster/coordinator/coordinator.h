@@ -95,8 +95,8 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   void publish(const Ledger& ledger) override;
   void warn(const std::string& warning) override { reporter_.warn_at_once(warning); }
 
-  std::optional<std::string> refusal_of(HostId host, const Facts& facts, uint64_t disk) override {
-    return desk_.refusal_of(host, facts, disk);
+  std::optional<std::string> refusal_of(HostId host, const Contact& contact, uint64_t disk) override {
+    return desk_.refusal_of(host, contact, disk);
   }
   void on_joined(HostId host, const Contact& contact) override;
   void on_rejected(HostId host, const std::string& problem) override;

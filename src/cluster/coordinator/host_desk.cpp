@@ -44,8 +44,9 @@ void HostDesk::send(HostId host, ByteView order) {
   trunks_.size() > 1 ? links_[host].leave_to_trunk(order) : links_[host].send(order);
 }
 
-Hello HostDesk::hello_of(HostId host, const Facts& facts, uint64_t disk) const {
-  Hello hello{host, disk, facts.rack};
+Hello HostDesk::hello_of(HostId host, const Contact& contact, uint64_t disk) const {
+  const Facts& facts = contact.facts;
+  Hello hello{host, disk, facts.rack, {}, false, facts.data_folder_id, contact.address};
   if (const auto named = named_racks_.find(host);
       named != named_racks_.end() && named->second.instance == facts.instance) {
     hello.named_rack = named->second.rack;
@@ -58,7 +59,7 @@ Hello HostDesk::hello_of(HostId host, const Facts& facts, uint64_t disk) const {
   return hello;
 }
 
-std::optional<std::string> HostDesk::refusal_of(HostId host, const Facts& facts, uint64_t disk) {
+std::optional<std::string> HostDesk::refusal_of(HostId host, const Contact& contact, uint64_t disk) {
   // A copy must not take its original's place, with that one's rack, just because that one restarts.
   if (const auto original = host_with_disk(charter_.hosts, disk);
       original && leader_.roster().is_connected(*original)) {
@@ -66,7 +67,12 @@ std::optional<std::string> HostDesk::refusal_of(HostId host, const Facts& facts,
     twin = twin.disk == disk ? twin : Double{disk, WallClock::now()};
     twin.is_copy |= leader_.roster().last_heard(*original) > twin.since + kTimeToFallSilent;
   }
-  return greet(table(), hello_of(host, facts, disk), leader_.roster().connected()).refusal;
+  Greeted greeted = greet(table(), hello_of(host, contact, disk), leader_.roster().connected());
+  if (!greeted.is_misdirected) {
+    return greeted.refusal;
+  }
+  take_greeted_table(std::move(greeted.table));
+  return "";
 }
 
 void HostDesk::note_change() {
@@ -87,22 +93,30 @@ void HostDesk::take_table(HostList table) {
   }
 }
 
+void HostDesk::take_greeted_table(HostList table) {
+  const std::vector<ListedHost> before = charter_.hosts;
+  take_table(std::move(table));
+  for (HostId host = 0; host < before.size(); ++host) {
+    if (before[host].address != charter_.hosts[host].address) {
+      entered_.erase(host);
+      farewells_.erase(host);
+      reporter_.on_absent(host, charter_.hosts[host]);
+      address_book_.update(HostList{charter_.hosts}.addresses());
+      uninformed_ = leader_.roster().connected();
+    }
+  }
+}
+
 void HostDesk::warn_of_unsure_rack(HostId host) {
   if (charter_.has_racks && rack_of(host).empty()) {
     reporter_.warn_at_once(describe_unsure_rack(host, charter_.hosts[host].address));
   }
 }
 
-void HostDesk::on_joined(HostId host, const Facts& facts, uint64_t disk) {
-  Greeted greeted = greet(table(), hello_of(host, facts, disk), leader_.roster().connected());
-  ensure(!greeted.refusal, "a host has joined that was to be refused");
-  take_table(std::move(greeted.table));
-  if (const auto other = greeted.traded_with) {
-    entered_.erase(host);
-    entered_.erase(*other);
-    farewells_.erase(*other);
-    reporter_.on_absent(*other, charter_.hosts[*other]);
-  }
+void HostDesk::on_joined(HostId host, const Contact& contact) {
+  Greeted greeted = greet(table(), hello_of(host, contact, contact.joined.vote.disk), leader_.roster().connected());
+  ensure(!greeted.refusal && !greeted.is_misdirected, "a host has joined that was to be refused");
+  take_greeted_table(std::move(greeted.table));
   if (const auto check = checks_.find(charter_.hosts[host].address.text()); check != checks_.end()) {
     check->second.is_stale = true;
   }
@@ -113,7 +127,7 @@ void HostDesk::on_joined(HostId host, const Facts& facts, uint64_t disk) {
   if (ListedHost& its = charter_.hosts[host];
       !its.is_drained() && (its.state != HostState::kLeaving || its.had_sigterm)) {
     its.state = its.state == HostState::kLeaving ? HostState::kMember : its.state;
-    its.had_sigterm = facts.had_sigterm;
+    its.had_sigterm = contact.facts.had_sigterm;
   }
   // Until a new host has a vote it cannot help to make a majority, so it must not raise one either.
   if (!leader_.has_led()) {
@@ -447,7 +461,8 @@ HostAnswer HostDesk::add(const HostRequest& request) {
   const RackOfAgent named{facts.instance,
                           {request.rack.empty() && address_book_.is_local ? before.named_rack : request.rack, true}};
   Greeted greeted =
-      greet(std::move(wider), {host, facts.vote.disk, facts.rack, named.rack}, leader_.roster().connected());
+      greet(std::move(wider), {host, facts.vote.disk, facts.rack, named.rack, false, facts.data_folder_id},
+            leader_.roster().connected());
   if (greeted.refusal) {
     return turn_away(host, address, refuse(*greeted.refusal));
   }

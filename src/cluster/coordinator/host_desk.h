@@ -32,9 +32,9 @@ class HostDesk {
     return host < charter_.hosts.size() && (charter_.hosts[host].is_drained() || vacant_.contains(host));
   }
 
-  // Both greet the agent, and the first leaves the table as it is.
-  [[nodiscard]] std::optional<std::string> refusal_of(HostId host, const Facts& facts, uint64_t disk);
-  void on_joined(HostId host, const Facts& facts, uint64_t disk);
+  // Both greet the agent, and the first changes only addresses in the table.
+  [[nodiscard]] std::optional<std::string> refusal_of(HostId host, const Contact& contact, uint64_t disk);
+  void on_joined(HostId host, const Contact& contact);
   void on_broken(HostId host);
   void on_committed(const Ledger& ledger);
   // Sends the list to those who lack it. Call it only once an election is won.
@@ -60,8 +60,10 @@ class HostDesk {
   };
 
   [[nodiscard]] HostList table() const { return {charter_.hosts, charter_.has_racks}; }
-  [[nodiscard]] Hello hello_of(HostId host, const Facts& facts, uint64_t disk) const;
+  [[nodiscard]] Hello hello_of(HostId host, const Contact& contact, uint64_t disk) const;
   void take_table(HostList table);
+  // From a greeting, in which two hosts may have traded addresses.
+  void take_greeted_table(HostList table);
   void note_change();
   void warn_of_unsure_rack(HostId host);
   // Of a host that has a disk. Call it until it is no longer under way.

@@ -37,7 +37,7 @@ void HostLink::take_up(Contact contact) {
     return begin_redialling(kRedialEvery);
   }
   // The table may have changed while it joined.
-  if (const auto refusal = listener_.refusal_of(host_, contact.facts, contact.joined.vote.disk)) {
+  if (const auto refusal = listener_.refusal_of(host_, contact, contact.joined.vote.disk)) {
     listener_.on_rejected(host_, *refusal);
     return begin_redialling(kRedialEvery);
   }
@@ -89,10 +89,12 @@ void HostLink::begin_redialling(Duration rest) {
   redialling_ = std::jthread([this, rest](const std::stop_token& stop) { redial(rest, stop); });
 }
 
-std::optional<std::string> HostLink::ask_listener(const Facts& facts, const std::stop_token& stop) {
+std::optional<std::string> HostLink::ask_listener(const Contact& contact, const std::stop_token& stop) {
   const auto answer = std::make_shared<std::promise<std::optional<std::string>>>();
   auto answered = answer->get_future();
-  mailbox_.post([this, answer, facts] { answer->set_value(listener_.refusal_of(host_, facts, facts.vote.disk)); });
+  mailbox_.post([this, answer, facts = contact.facts, address = contact.address] {
+    answer->set_value(listener_.refusal_of(host_, {.facts = facts, .address = address}, facts.vote.disk));
+  });
   while (answered.wait_for(kRedialEvery) != std::future_status::ready) {
     if (stop.stop_requested()) {
       return "the call was given up";
@@ -116,7 +118,7 @@ void HostLink::redial(Duration rest, const std::stop_token& stop) {
     if (!contact->channel || address_book_.address_of(host_).host.empty()) {
       continue;
     }
-    if (const auto refusal = ask_listener(contact->facts, stop)) {
+    if (const auto refusal = ask_listener(*contact, stop)) {
       contact->reject(*refusal);
     }
     enlist(*contact, join, setup_, gives_up, stop);

@@ -17,8 +17,8 @@ class HostLink {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // Why the agent with these facts and this disk cannot be that host, if so.
-    virtual std::optional<std::string> refusal_of(HostId host, const Facts& facts, uint64_t disk) = 0;
+    // Why the agent that has answered so cannot be that host, if so. Empty if the host is to be called elsewhere.
+    virtual std::optional<std::string> refusal_of(HostId host, const Contact& contact, uint64_t disk) = 0;
     virtual void on_joined(HostId host, const Contact& contact) = 0;
     // It answers, but will not do.
     virtual void on_rejected(HostId host, const std::string& problem) = 0;
@@ -44,7 +44,7 @@ class HostLink {
   void begin_redialling(Duration rest);
   void redial(Duration rest, const std::stop_token& stop);
   // From the thread that redials. Returns once the listener has answered, or that thread is to stop.
-  std::optional<std::string> ask_listener(const Facts& facts, const std::stop_token& stop);
+  std::optional<std::string> ask_listener(const Contact& contact, const std::stop_token& stop);
   void hang_up();
 
   const AddressBook& address_book_;

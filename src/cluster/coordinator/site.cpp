@@ -215,7 +215,8 @@ std::pair<Setup, std::vector<Contact>> Site::survey_for_new_run(const scenario::
 // The table takes the disk only once it has joined, since it may be a copy that is then renamed.
 std::optional<std::string> Site::note_rack(HostId host, const Facts& facts, NamedRack named) {
   ListedHost& its = list_.hosts[host];
-  const Greeted greeted = greet({{its}}, {0, facts.vote.disk, facts.rack, std::move(named)}, {});
+  const Greeted greeted =
+      greet({{its}}, {0, facts.vote.disk, facts.rack, std::move(named), false, facts.data_folder_id}, {});
   if (const ListedHost& after = greeted.table.hosts.front(); !greeted.refusal) {
     named_racks_[host] = {facts.instance, {after.named_rack, true}};
     list_.has_racks |= greeted.table.has_racks;
@@ -389,6 +390,15 @@ std::vector<Contact> Site::survey_to_resume(Lineup lineup) {
   if (local_) {
     for (HostId host = 0; host < std::min(chartered.size(), contacts.size()); ++host) {
       list_.hosts[host] = chartered[host];
+    }
+    // A local host is named after its data folder, even if the user has swapped two.
+    for (HostId host = 0; host < contacts.size(); ++host) {
+      if (const auto its = contacts[host].channel ? host_with_disk(list_.hosts, contacts[host].facts.vote.disk) : host;
+          its && contacts[*its].facts.vote.disk != contacts[host].facts.vote.disk) {
+        std::swap(list_.hosts[host], list_.hosts[*its]);
+      }
+    }
+    for (HostId host = 0; host < contacts.size(); ++host) {
       list_.hosts[host].address = address_book_.addresses[host];
     }
   } else {

@@ -30,6 +30,7 @@ struct ListedHost {
   std::string named_rack;          // What a user has said of this disk.
   std::string stated_rack;         // What its agent said when it last joined.
   bool left_before_drain = false;  // Set only by formats before the tenth, whose seals depend on it.
+  uint64_t data_folder = 0;        // In which the disk last answered: see identify_folder. 0 until it has.
 
   // Empty if it is not sure.
   [[nodiscard]] const std::string& rack() const { return stated_rack.empty() ? named_rack : stated_rack; }
@@ -46,7 +47,8 @@ struct ListedHost {
     if (const auto* stored = dynamic_cast<const StoredFormat*>(&archive); stored != nullptr && stored->version < 10) {
       return serialize_as_flags(archive);
     }
-    archive(address, is_spare, was_added, state, had_sigterm, disk, named_rack, stated_rack, left_before_drain);
+    archive(address, is_spare, was_added, state, had_sigterm, disk, named_rack, stated_rack, left_before_drain,
+            SinceFormat(11, data_folder));
   }
 
  private:

@@ -26,8 +26,9 @@ std::optional<std::string> find_disagreement(const ListedHost& before, const Hel
   }
   if (!stated.empty() && !named.empty() && stated != named) {
     return fmt::format(
-        "its agent states rack {0}, but the run was told that it is in rack {1}. If it has moved, say so with "
-        "`simclock hosts DIR add ADDRESS --rack {0}`, or in the file of `resume --cluster`",
+        "its agent states rack {0}, but the run was told that it is in rack {1}. If it has not moved, start its agent "
+        "with `--rack {1}`. If it has, give it rack {0} in the file of `resume --cluster`; while the run goes on "
+        "without it, `simclock hosts DIR add ADDRESS --rack {0}` also does",
         stated, named);
   }
   if (!given.empty() && given != named) {
@@ -39,9 +40,18 @@ std::optional<std::string> find_disagreement(const ListedHost& before, const Hel
   return std::nullopt;
 }
 
-// The addresses stay, since the links that call them do.
-void trade_numbers(ListedHost& one, ListedHost& other) {
-  std::swap(one, other);
+// The host for which the table has the address that has answered. It may have changed since the call.
+std::optional<HostId> host_expected(const std::vector<ListedHost>& hosts, const Hello& hello) {
+  if (hello.address.host.empty() || hello.address == hosts[hello.called_as].address) {
+    return hello.called_as;
+  }
+  const auto found = std::ranges::find_if(
+      hosts, [&](const ListedHost& host) { return host.address == hello.address && !host.is_barred(); });
+  return found == hosts.end() ? std::nullopt : std::optional<HostId>(found - hosts.begin());
+}
+
+// The one that was not found is most likely where the other was.
+void trade_addresses(ListedHost& one, ListedHost& other) {
   std::swap(one.address, other.address);
   std::swap(one.was_added, other.was_added);
 }
@@ -64,14 +74,25 @@ Greeted greet(HostList table, const Hello& hello, const Hosts& present) {
             fmt::format("its agent is {} of this run, or has a copy of that host's data folder, which you can empty",
                         host_name(*other))};
   }
-  const ListedHost before = known ? table.hosts[*known] : ListedHost{};
-  if (auto disagreement = find_disagreement(before, hello)) {
+  const std::optional<HostId> expected = host_expected(table.hosts, hello);
+  const bool is_misdirected = known ? other.has_value() : expected != hello.called_as;
+  ListedHost before = known ? table.hosts[*known] : ListedHost{};
+  const uint64_t data_folder = hello.data_folder != 0 ? hello.data_folder : before.data_folder;
+  // A copy may stand anywhere.
+  if (before.data_folder != 0 && before.data_folder != data_folder) {
+    before.named_rack.clear();
+  }
+  if (auto disagreement = is_misdirected ? std::nullopt : find_disagreement(before, hello)) {
     return {std::move(table), std::move(disagreement)};
   }
-  ListedHost& its = table.hosts[hello.called_as];
-  if (other) {
-    trade_numbers(its, table.hosts[*other]);
+  if (known && expected && expected != known && !present.contains(*expected)) {
+    trade_addresses(table.hosts[*known], table.hosts[*expected]);
   }
+  if (is_misdirected) {
+    return {.table = std::move(table), .is_misdirected = true};
+  }
+  ListedHost& its = table.hosts[hello.called_as];
+  its.data_folder = data_folder;
   its.disk = hello.disk;
   its.stated_rack = hello.stated_rack;
   its.named_rack = named_rack_after(before, hello);
@@ -82,7 +103,7 @@ Greeted greet(HostList table, const Hello& hello, const Hosts& present) {
   ensure(its.named_rack.empty() || its.named_rack == its.rack(), "a host is in two racks");
   ensure(std::cmp_equal(std::ranges::count_if(table.hosts, &ListedHost::counts), counted),
          "a greeting has changed the size of the majority");
-  return {std::move(table), std::nullopt, other};
+  return {std::move(table)};
 }
 
 }  // namespace simclock::cluster

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 #include <unistd.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <map>
@@ -98,6 +99,16 @@ bool is_fault_of_disk(const std::exception& error) {
 std::optional<uint64_t> inode_of(const fs::path& path) {
   const struct stat status = status_of(path);
   return status.st_mode != 0 ? std::optional(status.st_ino) : std::nullopt;
+}
+
+// Machines that were installed alike give equal inodes, and folders that are made in one tick have equal births.
+uint64_t identify_folder(const fs::path& folder) {
+  struct statx status {};
+  if (statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
+    throw std::system_error(errno, std::generic_category(), folder.string());
+  }
+  const uint64_t born = status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec;
+  return XXH3_64bits_withSeed(&born, sizeof born, status.stx_ino) | 1;
 }
 
 std::optional<FileStamp> stamp_of(const fs::path& file) {

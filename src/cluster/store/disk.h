@@ -46,6 +46,9 @@ std::optional<FileStamp> stamp_of(const std::filesystem::path& file);
 // Of a file or folder. Nothing if it is absent.
 std::optional<uint64_t> inode_of(const std::filesystem::path& path);
 
+// Stays the same if the folder is renamed or its machine restarts, but differs for a copy of its files. Never 0.
+uint64_t identify_folder(const std::filesystem::path& folder);
+
 // Empty if it is absent.
 std::string read_if_there(const std::filesystem::path& file);
 

@@ -114,6 +114,7 @@ struct Facts {
   std::string rack;       // By its `--rack`.
   bool had_sigterm = false;
   std::string data_folder;
+  uint64_t data_folder_id = 0;  // See identify_folder.
   Capacity capacity;
   std::optional<std::string> defect;  // Why it cannot run guests at all.
   std::optional<std::string> defect_for_vms;
@@ -134,9 +135,9 @@ struct Facts {
   bool has_lost_vote = false;
   std::optional<Ledger> lost_ledger;
   std::optional<std::string> failure;  // Why it could not find out. Nothing else is then told.
-  SIMCLOCK_FIELDS(wire_version, build, instance, rack, had_sigterm, data_folder, capacity, defect, defect_for_vms,
-                  fingerprints, traits, round_trip, core_time, host, founded_as, founded_in, vote, inventory,
-                  setup_checksum, is_at_work, may_be_old, has_lost_vote, lost_ledger, failure)
+  SIMCLOCK_FIELDS(wire_version, build, instance, rack, had_sigterm, data_folder, data_folder_id, capacity, defect,
+                  defect_for_vms, fingerprints, traits, round_trip, core_time, host, founded_as, founded_in, vote,
+                  inventory, setup_checksum, is_at_work, may_be_old, has_lost_vote, lost_ledger, failure)
 };
 
 // More than a jumbo frame. It goes each way at a join, so that a host that exchanges only small packets stays out.

@@ -43,12 +43,30 @@ TEST(HostTable, AnEmptyDiskRetiresTheHostAtItsAddressAndHasOnlyItsOwnRack) {
   EXPECT_EQ(racks_of(greet(table_in("aab"), {2, 99, "", {"c"}}, {}).table), "aac");
 }
 
-TEST(HostTable, DisksThatSwapAddressesKeepTheirRacks) {
+TEST(HostTable, DisksThatSwapAddressesKeepTheirNumbersAndRacks) {
+  HostList swapped = table_in("aab");
+  std::swap(swapped.hosts[1].address, swapped.hosts[2].address);
   const Greeted first = greet(table_in("aab"), {1, 12}, {0});
-  EXPECT_EQ(first.traded_with, 2U);
-  EXPECT_EQ(racks_of(first.table), "aba");
-  EXPECT_EQ(first.table.addresses(), table_in("aab").addresses());
-  EXPECT_EQ(greet(first.table, {2, 11}, {0, 1}).table.hosts, first.table.hosts);
+  EXPECT_TRUE(first.is_misdirected);
+  EXPECT_EQ(first.table.hosts, swapped.hosts);
+  // The other call was under way meanwhile.
+  for (const uint64_t disk : {11, 99}) {
+    const Greeted late = greet(swapped, {.called_as = 2, .disk = disk, .address = {"h", 2}}, {0});
+    EXPECT_TRUE(late.is_misdirected);
+    EXPECT_EQ(late.table.hosts, swapped.hosts);
+  }
+  const Greeted again = greet(swapped, {.called_as = 2, .disk = 12, .address = {"h", 1}}, {0});
+  EXPECT_FALSE(again.is_misdirected);
+  EXPECT_EQ(again.table.hosts, swapped.hosts);
+}
+
+TEST(HostTable, ARackThatWasNamedForOneDataFolderDoesNotHoldForItsCopy) {
+  const HostList table = greet(table_in("aab"), {.called_as = 2, .disk = 12, .data_folder = 5}, {}).table;
+  EXPECT_EQ(racks_of(greet(table, {.called_as = 2, .disk = 12, .data_folder = 5}, {}).table), "aab");
+  EXPECT_EQ(racks_of(greet(table, {.called_as = 2, .disk = 12, .data_folder = 7}, {}).table), "aa?");
+  EXPECT_EQ(racks_of(greet(table, {2, 12, "c", {}, false, 7}, {}).table), "aac");
+  const HostList named = greet(table, {2, 12, "", {"c"}, false, 7}, {}).table;
+  EXPECT_EQ(racks_of(greet(named, {.called_as = 2, .disk = 12, .data_folder = 7}, {}).table), "aac");
 }
 
 TEST(HostTable, ACopyOfAConnectedDiskIsRefusedAndSoIsADrainedOne) {
