@@ -189,6 +189,7 @@ void run(const RunOptions& options, const CLI::App& command) {
   records::require_room_for_shadow_layout(scenario, out);
   if (!axes.empty()) {
     PlannedStudy planned = plan_study(command, options.scenario, options.hosts, axes, out);
+    planned.study.jobs = options.study.jobs;
     planned.study.stops_on_failure = options.study.stops_on_failure;
     return start_study(std::move(planned), out, catch_interrupts());
   }

@@ -23,6 +23,7 @@
 #include "cluster/store/disk.h"
 #include "records/analysis/text.h"
 #include "scenario/document/input_log.h"
+#include "scenario/units.h"
 #include "study/runner.h"
 #include "study/table.h"
 #include "study/unsynced_runs.h"
@@ -110,7 +111,7 @@ void note_arguments(Study& study, const CLI::App& command) {
     const auto is_one_of = [option](std::initializer_list<const char*> names) {
       return std::ranges::any_of(names, [option](const char* name) { return option->check_lname(name); });
     };
-    if (is_one_of({"seeds", "vary", "out", "cluster", "cores", "stop-on-failure"})) {
+    if (is_one_of({"seeds", "vary", "out", "cluster", "cores", "jobs", "stop-on-failure"})) {
       continue;
     }
     for (const std::string& value : option->results()) {
@@ -317,6 +318,9 @@ void run_and_tabulate(const Study& study, const std::vector<Point>& points, cons
 }  // namespace
 
 void StudyOptions::add_to(CLI::App& run_command) {
+  const auto store_jobs = [this](const std::string& text) { jobs = scenario::parse_integer(text, 1, UINT32_MAX); };
+  add_parsed_option(run_command, "--jobs", store_jobs, "The most runs of a study at once (default as many as fit)")
+      ->type_name("N");
   const auto store_seeds = [this](const std::string& text) { seeds = study::parse_seed_axis(text); };
   add_parsed_option(run_command, "--seeds", store_seeds,
                     "Run once for each seed, such as 1..20 or 1,5,9, and print one table")
@@ -344,6 +348,9 @@ std::vector<Axis> StudyOptions::axes() const {
   }
   if (all.empty() && stops_on_failure) {
     throw InputError("--stop-on-failure is for a study, so it needs --vary or --seeds");
+  }
+  if (all.empty() && jobs > 0) {
+    throw InputError("--jobs is for a study, so it needs --vary or --seeds");
   }
   return all;
 }

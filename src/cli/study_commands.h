@@ -13,10 +13,11 @@
 
 namespace simclock::cli {
 
-// --vary, --seeds and --stop-on-failure.
+// --vary, --seeds, --jobs and --stop-on-failure.
 struct StudyOptions {
   std::vector<study::Axis> varied;
   std::optional<study::Axis> seeds;
+  uint32_t jobs = 0;
   bool stops_on_failure = false;
 
   void add_to(CLI::App& run_command);

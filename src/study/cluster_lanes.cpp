@@ -14,7 +14,7 @@
 #include "cluster/coordinator/commands.h"
 #include "cluster/coordinator/contact.h"
 #include "cluster/results/results_folder.h"
-#include "engine/plan/cost_model.h"
+#include "study/host_addition.h"
 #include "study/lanes.h"
 #include "study/study_hosts.h"
 
@@ -28,6 +28,7 @@ using Cores = std::map<HostId, uint32_t>;
 
 constexpr Duration kTimeToAnswer = 5s;
 constexpr Duration kRestOfABusyHost = 1s;
+constexpr Duration kTimeBetweenLooksAtRun = 200ms;
 // For a host to come back, before runs do without a third, and before the study stops for want of a second.
 constexpr Duration kTimeToAwaitMember = 10s;
 constexpr Duration kTimeToAwaitKeeper = 60s;
@@ -37,18 +38,74 @@ constexpr size_t kMostRefusals = 5;
 constexpr uint64_t kCoordinatorBytes = 30'000'000;
 constexpr uint64_t kCoordinatorBytesForAGuest = 100'000;
 
+// What a lane needs of the study's cluster.
+class Landlord {
+ public:
+  virtual ~Landlord() = default;
+
+  // Those that take guests: a spare stands in for each host that is lost.
+  [[nodiscard]] virtual std::vector<HostId> runners() const = 0;
+  // The best to join those that a run has, if any.
+  [[nodiscard]] virtual std::optional<HostId> next_host_for(const Cores& cores) const = 0;
+  virtual void write_cluster_file(const fs::path& file, const Cores& cores) const = 0;
+
+  Company::Count company;
+};
+
 class BookedLane final : public StudyLane {
  public:
-  BookedLane(StudyHosts& hosts, const cluster::AddressBook& address_book, Cores cores)
-      : hosts_(hosts), addresses_(address_book.addresses), booker_(address_book), cores_(std::move(cores)) {
+  BookedLane(Landlord& landlord, StudyHosts& hosts, const cluster::AddressBook& address_book, Cores cores, Room needed)
+      : landlord_(landlord),
+        hosts_(hosts),
+        addresses_(address_book.addresses),
+        booker_(address_book),
+        cores_(std::move(cores)) {
     for (const auto& [host, cores] : cores_) {
       hosts_[host].used_cores += cores;
+      if (cores > 0) {
+        needed -= rooms_[host] = least_of(needed, hosts_[host].free_room());
+        hosts_[host].booked += rooms_[host];
+      }
     }
   }
   ~BookedLane() override {
     for (const auto& [host, cores] : cores_) {
       hosts_[host].used_cores -= cores;
+      hosts_[host].booked -= rooms_[host];
     }
+  }
+
+  // From now on it replaces the hosts that its run loses, and keeps the run's cluster file up to date.
+  void look_after(const fs::path& own_file) {
+    own_file_ = own_file;
+    company_.emplace(landlord_.company);
+  }
+
+  void tend(const fs::path& results) override try {
+    if (own_file_.empty() || WallClock::now() < next_look_ || (addition_ && !addition_->has_ended())) {
+      return;
+    }
+    next_look_ = WallClock::now() + kTimeBetweenLooksAtRun;
+    addition_.reset();
+    const std::vector<cluster::HostEntry> own = cluster::ResultsFolder(results).hosts();
+    const auto is_gone = [](const cluster::HostEntry& host) { return host.state == "lost" || host.state == "drained"; };
+    if (own.empty()) {
+      return;
+    }
+    wanted_hosts_ = wanted_hosts_.value_or(own.size() - std::ranges::count_if(own, &cluster::HostEntry::added));
+    if (own.size() - std::ranges::count_if(own, is_gone) < *wanted_hosts_) {
+      add_host(results, std::ranges::none_of(cores_, [&](const auto& each) {
+                 const auto its = std::ranges::find(own, addresses_[each.first].text(), &cluster::HostEntry::address);
+                 return each.second > 0 && its != own.end() && !is_gone(*its);
+               }));
+    }
+  } catch (const std::runtime_error&) {
+    return;  // The run goes on with the hosts that it has, or says why it cannot.
+  }
+
+  [[nodiscard]] bool has_had_all_room() const override {
+    const auto has_guests = [this](HostId host) { return cores_.contains(host) && cores_.at(host) > 0; };
+    return !company_ || (company_->has_been_alone() && std::ranges::all_of(landlord_.runners(), has_guests));
   }
 
   // Marks the hosts that are lost, and those whose cores another run has booked first.
@@ -94,7 +151,7 @@ class BookedLane final : public StudyLane {
   bool has_stranded(const fs::path& results) override try {
     const cluster::ResultsFolder folder(results);
     const std::optional<cluster::Summary> summary = folder.summary();
-    if (!summary || summary->status != "failed" || summary->ended) {
+    if (!summary || summary->status != "failed" || summary->ended || summary->cause != cluster::FailureCause::kOther) {
       return false;
     }
     book();
@@ -103,27 +160,45 @@ class BookedLane final : public StudyLane {
       const auto place = std::ranges::find(addresses_, host.address, &scenario::HostAddress::text);
       return host.state != "drained" && place != addresses_.end() && !hosts_[place - addresses_.begin()].is_up;
     };
-    return std::ranges::count(own, "drained", &cluster::HostEntry::state) > 0 && std::ranges::any_of(own, is_lost) &&
-           hosts_.count_up() > own.size() / 2;
+    return std::ranges::any_of(own, is_lost) && hosts_.count_up() > wanted_hosts_.value_or(own.size()) / 2;
   } catch (const std::runtime_error&) {
     return false;  // The table says what is wrong with its folder.
   }
 
  private:
+  // Each is tried once, so that one which the run refuses holds up no other.
+  void add_host(const fs::path& results, bool takes_guests) {
+    const std::optional<HostId> host = landlord_.next_host_for(cores_);
+    if (!host) {
+      return;
+    }
+    hosts_[*host].used_cores += cores_[*host] = takes_guests ? hosts_[*host].lane_cores : 0;
+    // First, or a later `resume` would leave it out.
+    landlord_.write_cluster_file(own_file_, cores_);
+    addition_.emplace(results, addresses_[*host], hosts_[*host].named_rack);
+  }
+
+  Landlord& landlord_;
   StudyHosts& hosts_;
   std::vector<scenario::HostAddress> addresses_;
   cluster::Booker booker_;
   Cores cores_;
+  std::map<HostId, Room> rooms_;
   bool is_crowded_ = false;
+  fs::path own_file_;
+  std::optional<Company> company_;
+  std::optional<size_t> wanted_hosts_;
+  WallTime next_look_;
+  std::optional<HostAddition> addition_;
 };
 
-class ClusterLanes final : public Lanes {
+class ClusterLanes final : public Lanes, private Landlord {
  public:
   ClusterLanes(const Study& study, size_t runs, bool has_begun)
       : whole_file_(study.cluster_file),
         file_(scenario::load_cluster_file(study.cluster_file)),
         address_book_{cluster::Key::load(file_.key_file), cluster::new_run_id(), file_.hosts, kTimeToAnswer},
-        bytes_of_a_run_(study.guests * engine::cost::kAssumedGuestBytes),
+        bytes_of_a_run_(RunSizes::guess_for(study.guests).memory_bytes),
         hosts_(address_book_, file_, study.cores, std::max<size_t>(runs, 1), bytes_of_a_run_) {
     if (!has_up(has_begun ? copies() : least_members())) {
       throw InputError(hosts_.problems());
@@ -156,22 +231,22 @@ class ClusterLanes final : public Lanes {
     }
   }
 
-  std::unique_ptr<StudyLane> open(const fs::path& results, size_t waiting) override {
+  std::unique_ptr<StudyLane> open(const fs::path& results, const Room& needed, size_t waiting) override {
     hosts_.refresh();
     if (const std::optional<cluster::Summary> run = run_begun_in(results)) {
-      return reopen(results, *run);
+      return reopen(results, *run, needed);
     }
     if (!has_enough_hosts()) {
       return nullptr;
     }
-    std::unique_ptr<StudyLane> lane = try_to_book(results, choose(waiting, false), false);
+    std::unique_ptr<StudyLane> lane = try_to_book(results, choose(needed, waiting, false), needed, false);
     if (lane || is_in_use()) {
       return lane;
     }
     // Other commands may keep the hosts for ever, so one run at a time shares with them.
     find_busy_hosts();
-    const Cores cores = choose(waiting, false);
-    return try_to_book(results, cores.empty() ? choose(waiting, true) : cores, true);
+    const Cores cores = choose(needed, waiting, false);
+    return try_to_book(results, cores.empty() ? choose(needed, waiting, true) : cores, needed, true);
   }
 
   [[nodiscard]] size_t most_at_once() const override { return most_at_once_; }
@@ -196,24 +271,40 @@ class ClusterLanes final : public Lanes {
                             .cluster_file = whole_file_};  // `resume` will say what is wrong.
   }
 
-  std::unique_ptr<StudyLane> reopen(const fs::path& results, const cluster::Summary& run) {
+  std::unique_ptr<StudyLane> reopen(const fs::path& results, const cluster::Summary& run, const Room& needed) {
     cluster::AddressBook address_book = address_book_;
     address_book.run = run.run;
     // It is from before the study had a cluster.
     if (run.cluster_file.empty()) {
-      return std::make_unique<BookedLane>(hosts_, address_book, Cores{});
+      return std::make_unique<BookedLane>(landlord(), hosts_, address_book, Cores{}, Room{});
     }
     // The study may have been moved, so the run's summary cannot be left to name its hosts' file.
     const fs::path own_file = cluster_file_of(fs::absolute(results));
     const fs::path file = fs::exists(own_file) ? own_file : whole_file_;
+    const bool lacked_room =
+        run.cause == cluster::FailureCause::kFullDisks || run.cause == cluster::FailureCause::kFullMemory;
+    Cores wider = file == own_file && lacked_room ? choose(needed, SIZE_MAX, !is_in_use()) : Cores{};
+    if (file == own_file && lacked_room && wider.empty() && is_in_use()) {
+      return nullptr;
+    }
     if (file == own_file) {
       follow_moved_hosts(own_file, address_book);
     }
-    auto lane = std::make_unique<BookedLane>(hosts_, address_book, cores_named_in(file));
+    // It keeps the hosts that have its files.
+    if (!wider.empty()) {
+      wider.merge(cores_named_in(own_file));
+      write_cluster_file(own_file, wider);
+    }
+    auto lane = std::make_unique<BookedLane>(landlord(), hosts_, address_book, cores_named_in(file), needed);
     lane->book();
+    if (file == own_file) {
+      lane->look_after(own_file);
+    }
     lane->resume_arguments = {"--cluster=" + file.string()};
     return lane;
   }
+
+  Landlord& landlord() { return *this; }
 
   // Since the run began, the study's cluster file may have been given new addresses for its hosts, or another key.
   void follow_moved_hosts(const fs::path& own_file, const cluster::AddressBook& address_book) const {
@@ -280,8 +371,7 @@ class ClusterLanes final : public Lanes {
     return true;
   }
 
-  // Those that take guests: a spare stands in for each host that is lost.
-  [[nodiscard]] std::vector<HostId> runners() const {
+  [[nodiscard]] std::vector<HostId> runners() const override {
     std::vector<HostId> up = all_hosts();
     std::erase_if(up, [this](HostId host) { return !hosts_[host].is_up || hosts_[host].difference; });
     up.resize(std::min(up.size(), hosts_.size() - file_.spares));
@@ -301,28 +391,30 @@ class ClusterLanes final : public Lanes {
     }
   }
 
-  std::unique_ptr<StudyLane> try_to_book(const fs::path& results, Cores cores, bool even_if_crowded) {
+  std::unique_ptr<StudyLane> try_to_book(const fs::path& results, Cores cores, const Room& needed,
+                                         bool even_if_crowded) {
     if (cores.empty() || !has_enough_hosts()) {
       return nullptr;
     }
     add_spares(cores);
     cluster::AddressBook address_book = address_book_;
     address_book.run = cluster::new_run_id();
-    auto lane = std::make_unique<BookedLane>(hosts_, address_book, cores);
+    auto lane = std::make_unique<BookedLane>(landlord(), hosts_, address_book, cores, needed);
     lane->book();
     if (!lane->is_whole() || (lane->is_crowded() && !even_if_crowded)) {
       return nullptr;
     }
     const fs::path file = cluster_file_of(fs::absolute(results));
     write_cluster_file(file, cores);
+    lane->look_after(file);
     lane->arguments = {
         "--cluster=" + file.string(), "--id=" + address_book.run,
         fmt::format("--cores={}", std::ranges::max_element(cores, {}, &Cores::value_type::second)->second)};
     return lane;
   }
 
-  // As few hosts as have the memory. Where hosts would be left over, the last runs may spread.
-  [[nodiscard]] Cores choose(size_t waiting, bool even_if_busy) const {
+  // As few hosts as have the room. Where hosts would be left over, the last runs may spread.
+  [[nodiscard]] Cores choose(const Room& needed, size_t waiting, bool even_if_busy) const {
     std::vector<HostId> free;
     for (const HostId host : runners()) {
       if (hosts_[host].free_lanes() > 0 && (even_if_busy || WallClock::now() >= hosts_[host].busy_until)) {
@@ -331,50 +423,59 @@ class ClusterLanes final : public Lanes {
     }
     std::ranges::stable_sort(free, {}, [&](HostId host) { return hosts_[host].used_cores; });
     Cores cores;
-    uint64_t memory = 0;
+    Room room;
     for (const HostId host : free) {
-      if (memory < bytes_of_a_run_ || (hosts_[host].used_cores == 0 && cores.size() < free.size() / waiting)) {
+      if (cores.empty() || !room.holds(needed) ||
+          (hosts_[host].used_cores == 0 && cores.size() < free.size() / waiting)) {
         cores[host] = hosts_[host].lane_cores;
-        memory += hosts_[host].lane_memory();
+        room += hosts_[host].free_room();
       }
     }
-    return memory >= bytes_of_a_run_ || even_if_busy ? cores : Cores{};
+    return room.holds(needed) || even_if_busy ? cores : Cores{};
+  }
+
+  // One whose rack is not sure may share it with any.
+  [[nodiscard]] size_t in_rack_of(HostId host, const Cores& cores) const {
+    const bool has_racks = std::ranges::any_of(all_hosts(), [&](HostId each) { return !hosts_[each].rack.empty(); });
+    const std::string& rack = hosts_[host].rack;
+    return std::ranges::count_if(
+        cores, [&](const auto& each) { return rack.empty() ? has_racks : hosts_[each.first].rack == rack; });
   }
 
   // In the racks that have fewest of the run's hosts, and able to take over its guests. Then on another machine, and
   // the next in the file, so that all hosts are spares equally often.
-  void add_spares(Cores& cores) const {
+  [[nodiscard]] std::optional<HostId> next_host_after(HostId last, const Cores& cores) const {
     std::vector<HostId> next = all_hosts();
-    const HostId last = cores.rbegin()->first;
     std::rotate(next.begin(), next.begin() + last, next.end());
     std::erase_if(next, [&](HostId host) { return !hosts_[host].is_up || cores.contains(host); });
-    const bool has_racks = std::ranges::any_of(all_hosts(), [&](HostId host) { return !hosts_[host].rack.empty(); });
-    // One whose rack is not sure may share it with any.
-    const auto in_rack_of = [&](HostId host) -> size_t {
-      const std::string& rack = hosts_[host].rack;
-      return std::ranges::count_if(
-          cores, [&](const auto& each) { return rack.empty() ? has_racks : hosts_[each.first].rack == rack; });
-    };
+    const auto best = std::ranges::min_element(next, {}, [&](HostId host) {
+      return std::tuple(in_rack_of(host, cores), hosts_[host].difference.has_value(),
+                        hosts_[host].capacity.machine == hosts_[last].capacity.machine);
+    });
+    return best == next.end() ? std::nullopt : std::optional(*best);
+  }
+
+  [[nodiscard]] std::optional<HostId> next_host_for(const Cores& cores) const override {
+    return next_host_after(cores.empty() ? 0 : cores.rbegin()->first, cores);
+  }
+
+  void add_spares(Cores& cores) const {
+    const HostId last = cores.rbegin()->first;
     const size_t members = std::max(cores.size() + 1, least_members());
-    while (!next.empty()) {
-      const auto best = std::ranges::min_element(next, {}, [&](HostId host) {
-        return std::tuple(in_rack_of(host), hosts_[host].difference.has_value(),
-                          hosts_[host].capacity.machine == hosts_[last].capacity.machine);
-      });
-      // A rack with half of them would take the majority with it.
-      const auto outvotes = [&](const auto& each) {
-        return !hosts_[each.first].rack.empty() && 2 * in_rack_of(each.first) >= cores.size();
-      };
+    // A rack with half of them would take the majority with it.
+    const auto outvotes = [&](const auto& each) {
+      return !hosts_[each.first].rack.empty() && 2 * in_rack_of(each.first, cores) >= cores.size();
+    };
+    while (const std::optional<HostId> best = next_host_after(last, cores)) {
       if (cores.size() >= members &&
-          (std::ranges::none_of(cores, outvotes) || 2 * in_rack_of(*best) + 1 >= cores.size())) {
+          (std::ranges::none_of(cores, outvotes) || 2 * in_rack_of(*best, cores) + 1 >= cores.size())) {
         return;
       }
       cores.emplace(*best, 0);
-      next.erase(best);
     }
   }
 
-  void write_cluster_file(const fs::path& file, const Cores& cores) const {
+  void write_cluster_file(const fs::path& file, const Cores& cores) const override {
     nlohmann::json cluster{{"key_file", file_.key_file.string()}};
     for (const auto& [host, count] : cores) {
       const nlohmann::json address = file_.hosts[host].text();
@@ -392,9 +493,8 @@ class ClusterLanes final : public Lanes {
     const scenario::ClusterFile own = scenario::load_cluster_file(file);
     Cores cores;
     for (HostId host = 0; host < hosts_.size(); ++host) {
-      if (hosts_[host].is_up &&
-          std::ranges::count(own.hosts.begin(), own.hosts.end() - own.spares, file_.hosts[host]) > 0) {
-        cores[host] = hosts_[host].lane_cores;
+      if (const auto listed = std::ranges::find(own.hosts, file_.hosts[host]); listed != own.hosts.end()) {
+        cores[host] = listed < own.hosts.end() - own.spares ? std::max(hosts_[host].lane_cores, 1U) : 0;
       }
     }
     return cores;

@@ -77,6 +77,11 @@ void release_set_aside(const fs::path& results) try {
   return;  // The table says what is wrong with its folder.
 }
 
+void set_aside_for_room(const fs::path& results) {
+  release_hosts(results);
+  set_aside(results);
+}
+
 void set_aside(const fs::path& results) {
   fs::path aside;
   for (size_t number = 1; aside.empty() || fs::exists(fs::symlink_status(aside)); ++number) {

@@ -14,6 +14,8 @@ void clear_false_start(const std::filesystem::path& results, RunKind kind);
 
 // Frees a run's folder for a new start, and keeps what it held.
 void set_aside(const std::filesystem::path& results);
+// The same, but its hosts remove its checkpoint at once.
+void set_aside_for_room(const std::filesystem::path& results);
 
 // Once a run has ended, the hosts of its earlier tries need not keep those going.
 void release_set_aside(const std::filesystem::path& results);

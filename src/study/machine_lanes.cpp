@@ -2,7 +2,6 @@
 
 #include "cluster/agent/machine.h"
 #include "cluster/agent/traits.h"
-#include "engine/plan/cost_model.h"
 #include "study/lanes.h"
 #include "study/study_hosts.h"
 
@@ -19,8 +18,9 @@ class MachineLanes final : public Lanes {
     cluster::keep_to_one_kind_of_core();
     const std::vector<int> cpus = cluster::allowed_cpus();
     const size_t by_cores = cpus.size() / (size_t{study.local_hosts} * std::max(study.cores, 1U));
-    const size_t by_memory =
-        cluster::measure_capacity(folder).memory_bytes / (study.guests * engine::cost::kAssumedGuestBytes);
+    const cluster::Capacity capacity = cluster::measure_capacity(folder);
+    room_ = {capacity.memory_bytes, capacity.disk_bytes};
+    const size_t by_memory = room_.memory_bytes / RunSizes::guess_for(study.guests).memory_bytes;
     count_ = study.cluster_file.empty() ? std::max<size_t>(std::min({runs, by_cores, by_memory}), 1) : 1;
     free_.resize(count_);
     if (!study.cluster_file.empty()) {
@@ -35,11 +35,13 @@ class MachineLanes final : public Lanes {
     }
   }
 
-  std::unique_ptr<StudyLane> open(const std::filesystem::path&, size_t) override {
-    if (free_.empty() || dead_end_ || WallClock::now() < next_try_) {
+  std::unique_ptr<StudyLane> open(const std::filesystem::path&, const Room& needed, size_t) override {
+    Room all = booked_;
+    all += needed;
+    if (free_.empty() || dead_end_ || WallClock::now() < next_try_ || (company_.open > 0 && !room_.holds(all))) {
       return nullptr;
     }
-    auto lane = std::make_unique<Share>(*this);
+    auto lane = std::make_unique<Share>(*this, needed);
     lane->arguments = arguments_;
     return lane;
   }
@@ -50,11 +52,17 @@ class MachineLanes final : public Lanes {
  private:
   class Share final : public StudyLane {
    public:
-    explicit Share(MachineLanes& lanes) : lanes_(lanes), taken_(lanes.free_.back()) {
+    Share(MachineLanes& lanes, const Room& room) : lanes_(lanes), taken_(lanes.free_.back()), room_(room) {
+      lanes_.booked_ += room_;
       cpus = taken_;
       lanes_.free_.pop_back();
     }
-    ~Share() override { lanes_.free_.push_back(taken_); }
+    ~Share() override {
+      lanes_.free_.push_back(taken_);
+      lanes_.booked_ -= room_;
+    }
+
+    [[nodiscard]] bool has_had_all_room() const override { return company_.has_been_alone(); }
 
     bool is_worth_another_try(const cluster::ProblemsByAddress& problems, size_t earlier_refusals) override {
       return lanes_.take_refusal(problems, earlier_refusals);
@@ -63,6 +71,8 @@ class MachineLanes final : public Lanes {
    private:
     MachineLanes& lanes_;
     cpu_set_t taken_;
+    Room room_;
+    Company company_{lanes_.company_};
   };
 
   bool take_refusal(const cluster::ProblemsByAddress& problems, size_t earlier_refusals) {
@@ -80,6 +90,9 @@ class MachineLanes final : public Lanes {
   }
 
   size_t count_ = 0;
+  Room room_;
+  Room booked_;
+  Company::Count company_;
   std::vector<scenario::HostAddress> cluster_;
   WallTime next_try_;
   std::optional<std::string> dead_end_;

@@ -113,7 +113,9 @@ class BuildWatch {
 class StudyRunner {
  public:
   StudyRunner(const Study& study, std::span<const Point> points, const fs::path& folder)
-      : study_(study), folder_(folder), lanes_(lanes_for(study, points.size(), folder)) {
+      : study_(study),
+        folder_(folder),
+        lanes_(lanes_for(study, std::min<size_t>(points.size(), study.jobs > 0 ? study.jobs : SIZE_MAX), folder)) {
     for (const Point& point : points) {
       waiting_.push_back(&point);
     }
@@ -279,7 +281,9 @@ class StudyRunner {
     SharedPast* const warms = past != nullptr && past->state == SharedPast::State::kWanted ? past : nullptr;
     const fs::path results = warms != nullptr ? warms->results : results_of(point);
     clear_false_start(results, warms != nullptr ? RunKind::kWarmUp : kind_of_runs());
-    std::unique_ptr<StudyLane> lane = lanes_->open(results, waiting_.size());
+    std::unique_ptr<StudyLane> lane =
+        lanes_->open(results, sizes_.of(results),
+                     study_.jobs > 0 ? std::min<size_t>(waiting_.size(), study_.jobs) : waiting_.size());
     if (!lane) {
       return false;
     }
@@ -343,10 +347,43 @@ class StudyRunner {
     return true;
   }
 
+  // For a run that has ended. Returns whether it has failed for a lack of room, and will have more.
+  bool may_get_more_room(const Launch& launch) {
+    const fs::path results = results_of(*launch.point);
+    const cluster::FailureCause cause = cause_of_failure(results);
+    const bool lacks_memory = cause == cluster::FailureCause::kFullMemory;
+    cramped_.erase(results);
+    if (!lacks_memory && cause != cluster::FailureCause::kFullDisks) {
+      return false;
+    }
+    if (!launch.lane->has_had_all_room()) {
+      sizes_.note_shortage(results, lacks_memory);
+    } else if (lacks_memory || study_.cluster_file.empty() || cramped_.empty()) {
+      return false;
+    } else {
+      std::ranges::for_each(std::exchange(cramped_, {}), set_aside_for_room);
+    }
+    cramped_.insert(results);
+    fmt::print(stderr, "{}: short of {}, so it will go on with more\n", study_.describe(*launch.point),
+               lacks_memory ? "memory" : "disk");
+    return true;
+  }
+
+  // Hosts that keep coming and going must not keep the study going for ever.
+  bool begins_again_elsewhere(const Launch& launch) {
+    constexpr size_t kMostBeginnings = 4;
+    if (!launch.lane->has_stranded(results_of(*launch.point)) || ++strandings_[launch.point] >= kMostBeginnings) {
+      return false;
+    }
+    set_aside(results_of(*launch.point));
+    return true;
+  }
+
   // Returns whether it has ended.
   bool collect(const Launch& launch) {
     int status = 0;
     if (waitpid(launch.pid, &status, WNOHANG) == 0) {
+      launch.lane->tend(launch.warms != nullptr ? launch.warms->results : results_of(*launch.point));
       return false;
     }
     if (launch.warms != nullptr) {
@@ -370,10 +407,12 @@ class StudyRunner {
       waiting_.push_front(&point);
       return true;
     }
-    if (!was_refused && !is_stopping_ && launch.lane->has_stranded(results_of(point))) {
-      set_aside(results_of(point));
+    if (!was_refused && !is_stopping_ && (may_get_more_room(launch) || begins_again_elsewhere(launch))) {
       waiting_.push_front(&point);
       return true;
+    }
+    if (status_of(results_of(point)) == "completed") {
+      sizes_.note_ended(results_of(point));
     }
     if (SharedPast* past = past_of(&point); past != nullptr && !is_stopping_ && --past->runs_left == 0) {
       remove_warm_up(past->results);
@@ -402,6 +441,9 @@ class StudyRunner {
   HeldFolder folder_;
   BuildWatch build_;
   std::unique_ptr<Lanes> lanes_;
+  RunSizes sizes_{study_.guests};
+  std::set<fs::path> cramped_;  // Runs that wait for more room, and keep their checkpoints meanwhile.
+  std::map<const Point*, size_t> strandings_;
   std::deque<const Point*> waiting_;
   std::list<SharedPast> pasts_;
   std::map<const Point*, SharedPast*> past_by_run_;

@@ -17,11 +17,11 @@
 namespace simclock::study {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WarmUp, until_ns, points, after_cues_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Batch, points, host_arguments, guests, local_hosts, cores, cluster_file,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Batch, points, host_arguments, guests, local_hosts, cores, jobs, cluster_file,
                                    needs_whole_cluster)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Study, id, build, working_folder, arguments, scenario_arguments, scenario_file,
                                    way_to_scenario, keys, metrics, points, warm_ups, epoch_seconds, checker_folders,
-                                   names_may_clash, earlier_batches, host_arguments, guests, local_hosts, cores,
+                                   names_may_clash, earlier_batches, host_arguments, guests, local_hosts, cores, jobs,
                                    cluster_file, needs_whole_cluster)
 
 namespace {
@@ -50,7 +50,7 @@ std::string difference_between(const Study& earlier, const Study& later) {
 }
 
 auto hosting_of(auto& batch) {
-  return std::tie(batch.host_arguments, batch.guests, batch.local_hosts, batch.cores, batch.cluster_file,
+  return std::tie(batch.host_arguments, batch.guests, batch.local_hosts, batch.cores, batch.jobs, batch.cluster_file,
                   batch.needs_whole_cluster);
 }
 
@@ -91,6 +91,10 @@ std::optional<Study> Study::read(const fs::path& folder) {
     json.emplace("earlier_batches", nlohmann::json::array());
     json.emplace("host_arguments", nlohmann::json::array());
     json.emplace("id", "");
+    json.emplace("jobs", 0);
+    for (nlohmann::json& batch : json["earlier_batches"]) {
+      batch.emplace("jobs", 0);
+    }
     json.emplace("epoch_seconds", 0);
     json.emplace("checker_folders", nlohmann::json::array());
     json.emplace("names_may_clash", true);

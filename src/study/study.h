@@ -31,6 +31,7 @@ struct Batch {
   uint64_t guests = 0;
   uint32_t local_hosts = 1;
   uint32_t cores = 0;
+  uint32_t jobs = 0;
   std::string cluster_file;
   bool needs_whole_cluster = false;
 };
@@ -90,6 +91,7 @@ struct Study {
   uint64_t guests = 0;
   uint32_t local_hosts = 1;
   uint32_t cores = 0;                // Of each host; 0 if not given.
+  uint32_t jobs = 0;                 // The most runs at once; 0 if not given.
   std::string cluster_file;          // Empty for local agents.
   bool needs_whole_cluster = false;  // It pins guests to hosts, or is to be spread over all.
 };

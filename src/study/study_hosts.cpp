@@ -93,6 +93,7 @@ void StudyHosts::share_out(StudyHost& host) const {
       hosts_, [&](const StudyHost& other) { return other.is_up && other.capacity.machine == capacity.machine; }));
   capacity.cores = std::max(capacity.cores / agents, 1U);
   capacity.memory_bytes /= agents;
+  capacity.disk_bytes /= agents;
   const uint64_t wanted = std::min(capacity.memory_bytes / bytes_of_a_run_, (runs_ - 1) / count_up() + 1);
   const uint32_t cores = cores_ > 0 ? cores_ : capacity.cores / std::max<uint64_t>(wanted, 1);
   host.lane_cores = std::clamp(cores, 1U, capacity.cores);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/coordinator/contact.h"
+#include "study/run_sizes.h"
 
 namespace simclock::study {
 
@@ -21,6 +22,7 @@ struct StudyHost {
   std::optional<std::string> difference;  // From the hosts that run the guests. It can still be a spare.
   uint32_t lane_cores = 0;
   uint32_t used_cores = 0;  // By this study.
+  Room booked;              // Likewise.
   WallTime busy_until;      // With other commands' runs.
   WallTime next_inquiry;
   Duration last_rest{};
@@ -29,7 +31,7 @@ struct StudyHost {
   [[nodiscard]] uint32_t free_lanes() const {
     return is_up && !difference ? (capacity.cores - std::min(used_cores, capacity.cores)) / lane_cores : 0;
   }
-  [[nodiscard]] uint64_t lane_memory() const { return capacity.memory_bytes / (capacity.cores / lane_cores); }
+  [[nodiscard]] Room free_room() const { return Room{capacity.memory_bytes, capacity.disk_bytes} -= booked; }
 
   // It is asked again at once.
   void lose(std::string why);

@@ -53,7 +53,7 @@ Trials::~Trials() {
 }
 
 void Trials::start(size_t number, const std::string& scenario, std::optional<Instant> until) {
-  Trial trial{number, folder_ / std::to_string(started_++), lanes_->open({}, 1)};
+  Trial trial{number, folder_ / std::to_string(started_++), lanes_->open({}, {}, 1)};
   fs::create_directory(trial.folder);
   replace_file(trial.folder / "scenario.yaml", as_view(scenario));
   std::vector<std::string> command{fs::read_symlink("/proc/self/exe"), "run", trial.folder / "scenario.yaml",

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/on_exit.h"
+#include "cluster/agent/machine.h"
 #include "cluster/coordinator/backtrace.h"
 #include "cluster/coordinator/checks.h"
 #include "cluster/coordinator/copy_survey.h"
@@ -198,39 +199,8 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
   return collect_in(folder, invocation, identify_run(folder, invocation, run));
 }
 
-std::optional<Shown> gather_so_far(const fs::path& results, const AddressBook& hosts, const Summary& summary,
-                                   const std::stop_token& stop) try {
-  Site site(hosts);
-  const std::vector<Contact> contacts = site.survey_run();
-  const Setup setup = site.fetch_setup(contacts);
-  RecordGatherer gatherer(results, setup.scenario);
-  const Ledger ledger = choose_saved_ledger(testimonies_of(contacts), gatherer, summary);
-  const auto conflict = gatherer.conflict_with(ledger);
-  const auto finding = conflict ? conflict : find_forgotten_records(ledger, summary);
-  // Fewer hosts may just be those that the run has left out.
-  if (const auto votes = votes_of(contacts);
-      finding && !lacking_quorum(site.ledger(), votes) && !is_behind(site.ledger(), votes)) {
-    throw HostsLackRecords(*finding);
-  }
-  // The end is left to collect_in.
-  if (ledger.outcome || finding) {
-    return std::nullopt;
-  }
-  if (!spread_proof(ledger, site.address_book(), contacts)) {
-    return std::nullopt;
-  }
-  LogSources log_sources(answering_hosts(contacts), 0s);
-  gatherer.catch_up(ledger, site.address_book(), log_sources, stop);
-  const Shown shown = gatherer.publish(ledger);
-  gatherer.close();
-  return shown;
-} catch (const RunNotFound&) {
-  return std::nullopt;
-} catch (const LogUnavailable&) {
-  return std::nullopt;
-}
-
-Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary summary) {
+Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary summary,
+                   const std::optional<FolderLogs::Mark>& followed) {
   Site site = site_of(folder, invocation, summary);
   std::vector<Contact> contacts = site.survey_run();
   const bool is_last_ledger_lost = lack_last_ledger(site.address_book(), contacts);
@@ -267,7 +237,9 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   if (guessed && !is_repeatable(setup.scenario)) {
     try_guessed_ledger(*guessed, folder, site, contacts, setup, before);
   }
-  RecordGatherer gatherer(folder.path(), setup.scenario, {.check = check_in_study});
+  RecordGatherer gatherer(folder.path(), setup.scenario, {.check = check_in_study},
+                          followed && setup.build == build_id());
+  gatherer.reread_from_folder(followed.value_or(FolderLogs::Mark{}));
   gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, SentSources(setup, site.address_book())));
   Ledger ledger = guessed ? *guessed : choose_saved_ledger(votes, gatherer, summary);
   const auto conflict = gatherer.conflict_with(ledger);

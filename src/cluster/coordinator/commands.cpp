@@ -22,6 +22,7 @@
 #include "cluster/protocol/lineage.h"
 #include "cluster/store/parity.h"
 #include "records/analysis/recount.h"
+#include "records/store/folder_tree.h"
 
 namespace simclock::cluster {
 namespace {
@@ -218,6 +219,10 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
                                                       : Contact{.problem = surveyed[host].problem};
   });
   name_run_in(folder, summary);
+  // It would take longer to read an earlier spare copy, the older the run is.
+  if (resumption.is_by_deputy) {
+    records::remove_tree(records::records_folder(folder.path()));
+  }
   RecordGatherer gatherer(folder.path(), setup.setup.scenario, with_library_names(invocation.other_runs, setup.setup),
                           !resumption.as_new_run);
   if (resumption.is_by_deputy) {

@@ -452,7 +452,7 @@ bool Coordinator::folder_holds(const StoredFile& log) {
   return while_reporting([&] { return gatherer_.logs().holds(log); });
 }
 
-void Coordinator::catch_up(const Ledger& ledger) {
+void Coordinator::catch_up(const History& history) {
   Hosts sources = hosts_of(leader_.driver()->team().voters);
   sources.insert(kResultsFolder);
   log_sources_ = std::make_unique<LogSources>(sources, kTimeoutsToAwaitSilent * address_book_.host_timeout);
@@ -461,9 +461,10 @@ void Coordinator::catch_up(const Ledger& ledger) {
       log_sources_->note_files(host, stock->inventory);
     }
   }
-  publisher_->post([this, ledger](const std::stop_token& stop) {
+  publisher_->post([this, history](const std::stop_token& stop) {
     try {
-      gatherer_.catch_up(ledger, address_book_, *log_sources_, stop);
+      gatherer_.pass_over_what_precedes(history);
+      gatherer_.catch_up(history.ledger, address_book_, *log_sources_, stop);
       mailbox_.post([this] {
         if (adopts_) {
           reporter_.on_new_id(address_book_.run);

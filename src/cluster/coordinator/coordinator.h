@@ -88,7 +88,8 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   void adopt(const Hosts& members, const engine::Plan& plan) override;
   void gather(const Gather& request) override;
   bool folder_holds(const StoredFile& log) override;
-  void catch_up(const Ledger& ledger) override;
+  void catch_up(const History& history) override;
+  std::optional<LedgerBookmark> bookmark_for(const Ledger& ledger) override { return gatherer_.bookmark_for(ledger); }
   [[nodiscard]] Fingerprints files_read(Instant before) const override { return gatherer_.files_read(before); }
   [[nodiscard]] Fingerprints answers_given() const override { return gatherer_.answers_given(); }
   [[nodiscard]] const Charter& charter() const override { return desk_.charter(); }

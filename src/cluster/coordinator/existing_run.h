@@ -7,12 +7,6 @@
 
 namespace simclock::cluster {
 
-// From gather_so_far: a majority of the hosts is behind the folder, or of another history.
-class HostsLackRecords : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
-
 // The summary of the run that a command is about, as far as the folder and the flags give it. Locks the folder.
 Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const std::string& run);
 
@@ -34,11 +28,8 @@ void name_run_in(const ResultsFolder& folder, const Summary& summary);
 // `profile` replays the run from it, even when the hosts have gone. No run fails for the lack of it.
 void keep_setup(const ResultsFolder& folder, const std::string& file);
 
-// As collect_run, in a folder that is locked.
-Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary summary);
-
-// Adds to the folder what a run that is going on has saved. Nothing if the hosts cannot give that just now.
-std::optional<Shown> gather_so_far(const std::filesystem::path& results, const AddressBook& hosts,
-                                   const Summary& summary, const std::stop_token& stop);
+// As collect_run, in a folder that is locked. After a Follower, it fetches only what that has not.
+Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary summary,
+                   const std::optional<FolderLogs::Mark>& followed = {});
 
 }  // namespace simclock::cluster

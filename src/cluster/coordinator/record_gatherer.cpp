@@ -128,19 +128,61 @@ void RecordGatherer::open_without_bookmark() {
   shown_.totals = writer_.totals();
 }
 
-void RecordGatherer::take_up_bookmark(Instant compares_from) {
+void RecordGatherer::take_up_sightings(const std::vector<LoggedSightings>& sightings) {
+  for (const LoggedSightings& logged : sightings) {
+    host_files_.add(logged.host, logged.interval, logged.sightings);
+    bookmarker_.note(0, logged);
+  }
+}
+
+void RecordGatherer::take_up_bookmark(const Ledger& ledger) {
   // The hosts have been rolled back, or have given up their checkpoint.
-  if (bookmark_ && compares_from <= bookmark_->reach) {
+  if (bookmark_ && std::min(start_of_tail(ledger), ledger.checkpoint.at) <= bookmark_->reach) {
     open_without_bookmark();
   }
-  if (bookmark_) {
-    reach_ = bookmark_->reach;
-    logs_.go_on_from(bookmark_->logs);
-    for (const LoggedSightings& logged : std::exchange(bookmark_->sightings, {})) {
-      host_files_.add(logged.host, logged.interval, logged.sightings);
-      bookmarker_.note(0, logged);
+  if (!bookmark_) {
+    return;
+  }
+  reach_ = bookmark_->reach;
+  logs_.go_on_from(bookmark_->logs);
+  for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
+    for (const StoredFile& log : epoch_logs.logs) {
+      if (const auto added = bookmark_->logs.find(log.name); added != bookmark_->logs.end()) {
+        progress_.skip(epoch_logs.epoch, log.name, added->second.length, bookmark_->reach + 1ns);
+      }
     }
   }
+  take_up_sightings(std::exchange(bookmark_->sightings, {}));
+}
+
+void RecordGatherer::pass_over_what_precedes(const History& history) {
+  const CheckpointId& checkpoint = history.manifest.id;
+  const std::optional<LedgerBookmark>& bookmark = history.manifest.bookmark;
+  // Nothing is compared or shown once the run has ended.
+  if (shown().is_in_folder || (!bookmark && !history.ledger.outcome)) {
+    return;
+  }
+  has_passed_over_records_ = true;
+  for (const EpochLogs& epoch_logs : history.ledger.logs_by_epoch) {
+    for (const StoredFile& log : epoch_logs.logs) {
+      const uint64_t passed = bookmark && bookmark->unread_from.contains(log.name) ? bookmark->unread_from.at(log.name)
+                              : !bookmark || epoch_logs.epoch < checkpoint.epoch.number ? log.length
+                                                                                        : 0;
+      progress_.skip(epoch_logs.epoch, log.name, passed, checkpoint.at);
+    }
+  }
+  if (bookmark) {
+    take_up_sightings(Bookmarker::unpack_sightings(bookmark->sightings));
+  }
+}
+
+std::optional<LedgerBookmark> RecordGatherer::bookmark_for(const Ledger& ledger) {
+  // First, so that no frame is passed whose sightings are left out.
+  std::optional<LogOffsets> unread_from = progress_.unread_from(ledger.checkpoint);
+  std::optional<std::string> sightings = bookmarker_.pack_sightings(
+      ledger.checkpoint.at, ledger.committed.checkpoint.at, std::bind_front(binding_until, std::cref(ledger)));
+  return unread_from && sightings ? std::optional(LedgerBookmark{std::move(*unread_from), std::move(*sightings)})
+                                  : std::nullopt;
 }
 
 void RecordGatherer::advance_bookmarks(const Ledger& ledger) try {
@@ -192,8 +234,9 @@ void RecordGatherer::fail_if(const std::optional<records::Divergence>& differenc
   }
 }
 
-RecordGatherer::Bounds RecordGatherer::bounds_of(const Ledger& ledger, const EpochLogs& epoch_logs) {
-  return {final_before(ledger, epoch_logs), binding_until(ledger, epoch_logs.epoch)};
+RecordGatherer::Bounds RecordGatherer::bounds_of(const Ledger& ledger, const EpochLogs& epoch_logs) const {
+  const bool goes_on = follows_ && epoch_logs.epoch == ledger.version.epoch.number;
+  return {final_before(ledger, epoch_logs), goes_on ? kNever : binding_until(ledger, epoch_logs.epoch)};
 }
 
 void RecordGatherer::note_takeovers(const Ledger& ledger) {
@@ -231,7 +274,7 @@ void RecordGatherer::recall_for_repeat(uint32_t epoch, ByteView segment) {
   const std::scoped_lock lock(mutex_);
   if (repeatable_ && from == kStart && forgotten_until_ > kStart && epoch > recalled_for_) {
     // The next coordinator reads them from the hosts.
-    if (has_dropped_records_) {
+    if (has_dropped_records_ || has_passed_over_records_) {
       throw std::system_error(ENOSPC, std::generic_category(), "the coordinator has kept no records to compare with");
     }
     recalled_for_ = epoch;
@@ -254,6 +297,9 @@ records::SegmentSummary RecordGatherer::take(records::TapeId tape, ByteView segm
     fail_if(repeatable_ ? endings_.add(tape, segment) : std::nullopt);
     drop_records_unless_room_for(segment.size());
   }
+  if (!bounds.is_stored) {
+    return summary;
+  }
   if (repeatable_ || summary.from < bounds.final_before) {
     store(tape, segment);
   } else {
@@ -262,24 +308,47 @@ records::SegmentSummary RecordGatherer::take(records::TapeId tape, ByteView segm
   return summary;
 }
 
+void RecordGatherer::take_frame(const Reading& reading, const LogFrame& frame, ByteView contents, bool is_strict) {
+  if (frame.has_segment()) {
+    reading.on_segment(frame.worker, contents);
+  } else if (frame.has_sightings()) {
+    if (const auto logged = decode_sightings(frame.worker, contents); logged.interval < reading.binding_until) {
+      host_files_.add(logged.host, logged.interval, logged.sightings);
+      bookmarker_.note(reading.epoch, logged);
+    }
+  }
+  const uint64_t offset = reading.parser.offset();
+  if (reading.is_outlined && !has_dropped_records_) {
+    const bool is_checked =
+        is_strict || (reading.is_tail && (frame.worker != kLedgerFrame || decode_logged_ledger(contents)));
+    logs_.add(reading.log.name, offset, frame, contents, is_checked);
+  }
+  if (reading.is_counted) {
+    progress_.add(reading.epoch, reading.log.name, offset + sizeof frame + contents.size(),
+                  frame.has_segment() ? std::optional(records::read_header(contents).until) : std::nullopt);
+  }
+}
+
+void RecordGatherer::reread_start(Reading& reading) try {
+  const auto added = in_folder_.find(reading.log.name);
+  const uint64_t end = added == in_folder_.end() ? 0 : std::min(added->second.length, reading.log.length);
+  if (const uint64_t from = reading.parser.rewind(); from < end) {
+    reading.is_tail = true;
+    logs_.read(reading.log.name, from, end - from, [&](ByteView chunk) {
+      reading.parser.feed(
+          chunk, [&](const LogFrame& frame, ByteView contents) { take_frame(reading, frame, contents, false); });
+    });
+  }
+} catch (const records::DamagedRecords&) {
+  // The hosts give the rest.
+}
+
 void RecordGatherer::read_log(Reading& reading, RemoteFiles& remote, HostId source, bool is_strict,
                               const std::stop_token& stop) {
   const StoredFile& log = reading.log;
   LogParser& parser = reading.parser;
   const auto on_frame = [&](const LogFrame& frame, ByteView contents) {
-    if (frame.has_segment()) {
-      reading.on_segment(frame.worker, contents);
-    } else if (frame.has_sightings()) {
-      if (const auto logged = decode_sightings(frame.worker, contents); logged.interval < reading.binding_until) {
-        host_files_.add(logged.host, logged.interval, logged.sightings);
-        bookmarker_.note(reading.epoch, logged);
-      }
-    }
-    if (reading.is_outlined && !has_dropped_records_) {
-      const bool is_checked =
-          is_strict || (reading.is_tail && (frame.worker != kLedgerFrame || decode_logged_ledger(contents)));
-      logs_.add(log.name, parser.offset(), frame, contents, is_checked);
-    }
+    take_frame(reading, frame, contents, is_strict);
   };
   const uint64_t from = parser.rewind();
   const auto on_chunk = [&](ByteView chunk) { parser.feed(chunk, on_frame); };
@@ -331,6 +400,10 @@ void RecordGatherer::read_old_log(Reading reading, RemoteFiles& remote, LogSourc
                                   const std::stop_token& stop) {
   const StoredFile& log = reading.log;
   LogParser& parser = reading.parser;
+  reread_start(reading);
+  if (parser.rewind() == log.length) {
+    return;
+  }
   // Each copy may be damaged in a different place, so go round for as long as any of them gets further.
   for (WallTime stuck_since = WallClock::now();;) {
     const uint64_t before = parser.rewind();
@@ -377,21 +450,27 @@ std::optional<LogUnavailable> RecordGatherer::read_old_logs(
   std::generate_n(std::back_inserter(remotes), kLogsAtOnce, [&] { return RemoteFiles(address_book); });
   std::optional<LogUnavailable> lost;
   for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
-    const Bounds bounds = bounds_of(ledger, epoch_logs);
     const FrameAge age = epoch_logs.frames_name_their_log ? FrameAge::kPresent : FrameAge::kAny;
-    const auto on_segment = [&](uint32_t worker, ByteView segment) {
-      use({epoch_logs.epoch, worker}, segment, bounds);
-    };
-    in_parallel(epoch_logs.logs.size(), remotes.size(), [&](size_t item, size_t thread) {
-      const StoredFile& log = epoch_logs.logs[item];
-      const uint64_t from = bookmark_ && bookmark_->logs.contains(log.name) ? bookmark_->logs.at(log.name).length : 0;
-      if (from >= log.length) {
-        return;
-      }
+    std::vector<StoredFile> unread = epoch_logs.logs;
+    std::erase_if(unread, [this](const StoredFile& log) { return progress_.read_until(log.name) >= log.length; });
+    in_parallel(unread.size(), remotes.size(), [&](size_t item, size_t thread) {
+      const StoredFile& log = unread[item];
+      const uint64_t from = progress_.read_until(log.name);
+      Bounds bounds = bounds_of(ledger, epoch_logs);
+      bounds.is_stored = from == 0 || !has_passed_over_records_;
+      const auto on_segment = [&](uint32_t worker, ByteView segment) {
+        use({epoch_logs.epoch, worker}, segment, bounds);
+      };
       try {
-        read_old_log(
-            {log, epoch_logs.epoch, {log.name, age, from}, bounds.binding_until, are_outlined, on_segment, from > 0},
-            remotes[thread], sources, stop);
+        read_old_log({.log = log,
+                      .epoch = epoch_logs.epoch,
+                      .parser = {log.name, age, from},
+                      .binding_until = bounds.binding_until,
+                      .is_outlined = are_outlined && bounds.is_stored,
+                      .on_segment = on_segment,
+                      .is_tail = from > 0,
+                      .is_counted = has_begun_reading_},
+                     remotes[thread], sources, stop);
       } catch (const LogUnavailable& error) {
         const std::scoped_lock lock(mutex_);
         lost = error;
@@ -410,12 +489,11 @@ void RecordGatherer::recall_remains(const Ledger& ledger, const AddressBook& add
   read_old_logs(ledger, address_book, sources, false, remember, {});
 }
 
-void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_book, LogSources& sources,
-                              const std::stop_token& stop) {
+void RecordGatherer::prepare_to_read(const Ledger& ledger) {
   if (const auto conflict = conflict_with(ledger)) {
     throw std::runtime_error(*conflict);
   }
-  take_up_bookmark(std::min(start_of_tail(ledger), ledger.checkpoint.at));
+  take_up_bookmark(ledger);
   for (const auto& [id, tape] : found_.tapes) {
     reach_ = std::max(reach_, tape.until);
   }
@@ -425,6 +503,13 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
   }
   checkpoints_epoch_ = ledger.checkpoint.epoch.number;
   blocks_.forget_before(forgotten_until_ = ledger.checkpoint.at);
+}
+
+void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_book, LogSources& sources,
+                              const std::stop_token& stop) {
+  if (!std::exchange(has_begun_reading_, true)) {
+    prepare_to_read(ledger);
+  }
   for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
     if (!epoch_logs.logs.empty()) {
       origins_.note(epoch_logs.epoch, epoch_logs.logs.front());
@@ -432,7 +517,9 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
   }
   const auto lost =
       read_old_logs(ledger, address_book, sources, !ledger.outcome, std::bind_front(&RecordGatherer::take, this), stop);
-  withheld_.clear();
+  if (!follows_) {
+    withheld_.clear();
+  }
   if (lost) {
     lacks_segments_ = true;
     throw LogUnavailable(*lost);
@@ -441,6 +528,7 @@ void RecordGatherer::catch_up(const Ledger& ledger, const AddressBook& address_b
 
 Shown RecordGatherer::publish(const Ledger& ledger) try {
   Shown shown = show(ledger);
+  progress_.pass(ledger.checkpoint.at);
   ledger.outcome || !shown.is_in_folder ? bookmarker_.remove() : advance_bookmarks(ledger);
   return shown;
 } catch (const std::system_error&) {

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <stdexcept>
 
+#include "cluster/coordinator/log_progress.h"
 #include "cluster/coordinator/log_sources.h"
 #include "cluster/coordinator/sighting_comparison.h"
 #include "cluster/protocol/protocol_io.h"
@@ -56,6 +57,11 @@ class RecordGatherer {
   // For a folder on a host, which no user reads and no plan has room for. Call it first. Records are then compared but
   // never shown, and kept as a spare copy of the logs only until the disk has lost an eighth of its room.
   void keep_only_spare_copy();
+  // For a run that another coordinates. Call it first. catch_up may then be called again, with later ledgers of the
+  // same epoch, and reads only what is new.
+  void follow() { follows_ = true; }
+  // Call it before catch_up, with the mark of the last gatherer in this folder. No host is asked for that much again.
+  void reread_from_folder(FolderLogs::Mark mark) { in_folder_ = std::move(mark); }
 
   // Why the folder cannot take the records of this history, if it cannot: they would not go on from those that it has.
   [[nodiscard]] std::optional<std::string> conflict_with(const Ledger& ledger) const;
@@ -65,6 +71,12 @@ class RecordGatherer {
   [[nodiscard]] uint32_t last_epoch() const { return found_.tapes.empty() ? 0 : found_.tapes.rbegin()->first.epoch; }
 
   [[nodiscard]] FolderLogs& logs() { return logs_; }
+
+  // Call it before catch_up. One that keeps only a spare copy then begins at the checkpoint's bookmark, if there is
+  // one.
+  void pass_over_what_precedes(const History& history);
+  // For the ledger's checkpoint, which is new. The ledger's logs must all have been read.
+  std::optional<LedgerBookmark> bookmark_for(const Ledger& ledger);
 
   // Both throw LogUnavailable; catch_up only after it has read all else.
   Gathered gather(const Gather& request, RemoteFiles& remote, const std::stop_token& stop);
@@ -103,18 +115,21 @@ class RecordGatherer {
   struct Bounds {
     Instant final_before;            // In a run that does not repeat, what follows is withheld.
     Instant binding_until = kNever;  // What follows is compared with nothing, since it is abandoned.
+    bool is_stored = true;           // Not if the start of its tape was passed over.
   };
 
   static Instant rests_until(const Ledger& ledger) { return ledger.outcome ? kNever : ledger.final_until(); }
   records::ResultsWriter open_writer();
   void open_without_bookmark();
-  void take_up_bookmark(Instant compares_from);
+  void take_up_bookmark(const Ledger& ledger);
+  void take_up_sightings(const std::vector<LoggedSightings>& sightings);
+  void prepare_to_read(const Ledger& ledger);
   void advance_bookmarks(const Ledger& ledger);
   Shown show(const Ledger& ledger);
   // For both, the mutex must be held.
   void store(records::TapeId tape, ByteView segment);
   void drop_records_unless_room_for(uint64_t bytes);
-  static Bounds bounds_of(const Ledger& ledger, const EpochLogs& epoch_logs);
+  [[nodiscard]] Bounds bounds_of(const Ledger& ledger, const EpochLogs& epoch_logs) const;
   void note_takeovers(const Ledger& ledger);
   [[nodiscard]] Instant start_of_tail(const Ledger& ledger) const;
   void index_tapes(records::BlockIndex& index, const records::RecordsManifest& manifest, Instant from,
@@ -130,8 +145,11 @@ class RecordGatherer {
     Instant binding_until = kNever;
     bool is_outlined = true;
     std::function<void(uint32_t worker, ByteView segment)> on_segment;
-    bool is_tail = false;  // It begins at the bookmark.
+    bool is_tail = false;    // What comes before it is known already.
+    bool is_counted = true;  // In the progress.
   };
+  void take_frame(const Reading& reading, const LogFrame& frame, ByteView contents, bool is_strict);
+  void reread_start(Reading& reading);
   // Reads on from where the parser stands. `is_strict`: only from a copy that has the log's checksum.
   void read_log(Reading& reading, RemoteFiles& remote, HostId source, bool is_strict, const std::stop_token& stop);
   void read_old_log(Reading reading, RemoteFiles& remote, LogSources& sources, const std::stop_token& stop);
@@ -153,6 +171,10 @@ class RecordGatherer {
   records::RecordsManifest found_;  // What the folder held when it was opened.
   TapeOrigins origins_;
   FolderLogs logs_;
+  LogProgress progress_;
+  FolderLogs::Mark in_folder_;
+  bool follows_ = false;
+  bool has_begun_reading_ = false;
   records::BlockIndex blocks_;
   SightingComparison host_files_;
   // The folder may have records that the hosts' ledger lacks, and readers prefer them to their repeats.
@@ -168,6 +190,7 @@ class RecordGatherer {
   bool finished_ = false;
   // These are for a spare copy.
   uint64_t least_free_bytes_ = 0;
+  bool has_passed_over_records_ = false;
   std::atomic<bool> has_dropped_records_ = false;
   records::EndingWatch endings_{scenario_.guests.size()};
   std::exception_ptr disk_failure_;  // Linux tells of a failed sync only once, so the last one proves nothing after it.

@@ -19,6 +19,8 @@ constexpr double kSecondsBetweenAccounts = 1;
 // So the file grows no faster with more hosts.
 constexpr double kHostsToldInASecond = 8;
 constexpr size_t kMostGuestsInALine = 10;
+// Hosts take stock no more often.
+constexpr Duration kTimeBetweenLooksAtRoom = 500ms;
 // Running hosts are heard from every 100 ms.
 constexpr Duration kSilenceWorthNaming = 700ms;
 
@@ -297,6 +299,9 @@ void Reporter::tick(const Leader& leader) {
     return;
   }
   const ProgressLine line = describe_now(leader);
+  if (WallClock::now() >= next_look_at_room_) {
+    note_room_taken(leader);
+  }
   if (!line.held_by_host.empty()) {
     usage_[line.held_by_host].held_back_seconds += line.wall_seconds - last_line_.wall_seconds;
   }
@@ -351,8 +356,26 @@ void Reporter::refresh_summary(const Leader& leader) {
   summary_is_stale_ = false;
 }
 
+void Reporter::note_room_taken(const Leader& leader) {
+  uint64_t memory = 0;
+  for (const auto& [guest, size] : leader.stocks().sizes()) {
+    memory += size.memory_bytes;
+  }
+  uint64_t disk = 0;
+  for (const HostId host : leader.roster().connected()) {
+    const Stock* stock = leader.stocks().of(host);
+    disk += stock != nullptr ? bytes_of_run(*stock) : 0;
+  }
+  peak_memory_bytes_ = std::max(peak_memory_bytes_, memory);
+  peak_disk_bytes_ = std::max(peak_disk_bytes_, disk);
+  next_look_at_room_ = WallClock::now() + kTimeBetweenLooksAtRoom;
+}
+
 void Reporter::write_usage() const {
-  Usage usage{.guests = outcome_ ? guest_usage(*outcome_, scenario_) : std::vector<Usage::Guest>{}};
+  const Usage before = folder_.usage();
+  Usage usage{.guests = outcome_ ? guest_usage(*outcome_, scenario_) : std::vector<Usage::Guest>{},
+              .peak_memory_bytes = std::max(before.peak_memory_bytes, peak_memory_bytes_),
+              .peak_disk_bytes = std::max(before.peak_disk_bytes, peak_disk_bytes_)};
   WallTimeUse wall_time = folder_.wall_time_until(earlier_.wall_seconds);
   // A coordinator that was killed has not told of its last moments.
   if (const double untold = earlier_.wall_seconds - wall_time.total(); untold > 1e-4) {
@@ -414,6 +437,7 @@ Summary Reporter::conclude(const Leader& leader, Verdict verdict, const Shown& s
   summary_written_ = {};
   try {
     append(describe_now(leader), true);
+    note_room_taken(leader);
     write_usage();
   } catch (const std::system_error& error) {
     warn(error.what());

@@ -68,6 +68,7 @@ class Reporter {
   void append(ProgressLine line, bool is_last);
   void refresh_summary(const Leader& leader);
   void write_summary_in_background();
+  void note_room_taken(const Leader& leader);
   void write_usage() const;
 
   ResultsFolder& folder_;
@@ -91,6 +92,9 @@ class Reporter {
   Instant shown_end_ = kNever;
   std::optional<Outcome> outcome_;
   std::map<std::string, Usage::Host> usage_;
+  uint64_t peak_memory_bytes_ = 0;
+  uint64_t peak_disk_bytes_ = 0;
+  WallTime next_look_at_room_;
   Hosts rejected_;
   std::future<void> summary_written_;
 };

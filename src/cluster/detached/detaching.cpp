@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "cluster/coordinator/existing_run.h"
+#include "cluster/coordinator/follower.h"
 #include "cluster/detached/deputy.h"
 #include "cluster/detached/onlooker.h"
 #include "cluster/detached/rack_check.h"
@@ -14,8 +15,8 @@ namespace simclock::cluster {
 namespace {
 
 constexpr Duration kLookEvery = 100ms;
-// Gathering takes the hosts' time too.
-constexpr int kRestPerGathering = 4;
+// One that gives nothing may have read the whole folder.
+constexpr int kRestPerGatheringInVain = 4;
 constexpr Duration kLeastRest = 500ms;
 constexpr const char* kStillLeft = ". The run is still left to its hosts, and goes on by itself once it can";
 
@@ -97,14 +98,15 @@ class Mirror {
 
   void keep_gathering(const AddressBook& hosts) {
     if (gathering_.valid() && gathering_.wait_for(0s) == std::future_status::ready) {
+      const int64_t before = gathered_at_ns_;
       take_gathered();
-      next_gathering_ =
-          WallClock::now() + std::max(kLeastRest, kRestPerGathering * (WallClock::now() - began_gathering_));
+      const Duration in_vain = gathered_at_ns_ > before ? 0s : WallClock::now() - began_gathering_;
+      next_gathering_ = WallClock::now() + std::max(kLeastRest, kRestPerGatheringInVain * in_vain);
       folder_.write(summary_);
     } else if (!gathering_.valid() && WallClock::now() > next_gathering_ && last_line_.virtual_ns > gathered_at_ns_) {
       began_gathering_ = WallClock::now();
       gathering_ =
-          std::async(std::launch::async, gather_so_far, folder_.path(), hosts, summary_, stopping_.get_token());
+          std::async(std::launch::async, &Follower::gather, &follower_, hosts, summary_, stopping_.get_token());
     }
   }
 
@@ -119,8 +121,10 @@ class Mirror {
     if (gathering_.valid()) {
       take_gathered();
     }
+    followed_ = follower_.finish();
     return summary_;
   }
+  [[nodiscard]] const FolderLogs::Mark& followed() const { return followed_; }
 
  private:
   void take_gathered() try {
@@ -150,6 +154,8 @@ class Mirror {
   int64_t gathered_at_ns_ = 0;
   WallTime began_gathering_;
   WallTime next_gathering_;
+  Follower follower_{folder_.path()};
+  FolderLogs::Mark followed_;
   std::stop_source stopping_;
   std::future<std::optional<Shown>> gathering_;
 };
@@ -252,7 +258,7 @@ Summary attach_run(const Invocation& invocation, const std::string& run) {
   summary.detached = false;
   Invocation collecting = invocation;
   collecting.hosts = onlooker.hosts();
-  return collect_in(folder, collecting, summary);
+  return collect_in(folder, collecting, summary, mirror.followed());
 }
 
 bool stop_run(const std::filesystem::path& cluster_file, const std::string& run, const std::filesystem::path& results) {

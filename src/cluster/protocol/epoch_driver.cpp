@@ -361,6 +361,9 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
   if (broken_rule_) {
     return;
   }
+  if (manifest && !next.outcome) {
+    manifest->bookmark = team_.io.bookmark_for(next);
+  }
   // A commit with no news still shows whether every disk is there and answering.
   const bool overdue = !complete() && now >= committer_.proposed_at() + policy_.host_timeout;
   if (urgent || overdue || next.logs_by_epoch != last.logs_by_epoch || next.shown_until != last.shown_until ||

@@ -667,7 +667,7 @@ void Leader::advance_driver(EpochDriver& driver) {
   // this one's only once it is sure to have all that it needs.
   if (reading_ == Reading::kNotAsked && driver.has_committed() && (!adopts_ || driver.repaired())) {
     reading_ = Reading::kAsked;
-    io_.catch_up(driver.proposal().ledger);
+    io_.catch_up(driver.proposal());
   }
   if (driver.running() && !driver.is_cramped()) {
     const Ledger& ledger = driver.proposal().ledger;

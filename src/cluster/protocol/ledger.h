@@ -95,6 +95,17 @@ inline constexpr const char* kLogsFolder = "records";
 // The file that `host` appends its workers' segments to during `epoch`.
 std::string log_name(Epoch epoch, HostId host);
 
+// By a log's name: where one of its frames begins.
+using LogOffsets = std::map<std::string, uint64_t>;
+
+// What a coordinator that keeps no results needs of the records before a checkpoint, so that it reads only the rest.
+struct LedgerBookmark {
+  // Of a log that is not here, it needs nothing if an earlier epoch than the checkpoint's wrote it, and otherwise all.
+  LogOffsets unread_from;
+  std::string sightings;  // Those that bind the run, encoded and compressed.
+  SIMCLOCK_FIELDS(unread_from, sightings)
+};
+
 struct CheckpointManifest {
   CheckpointId id;
   Unresolved unresolved;
@@ -104,8 +115,9 @@ struct CheckpointManifest {
   std::map<GuestId, std::set<uint64_t>> packs;  // That each guest needs.
   std::map<GuestId, engine::GuestSize> sizes;   // As last measured, for a coordinator that has not seen them run.
   engine::PieceLabels labels;
+  std::optional<LedgerBookmark> bookmark;
   SIMCLOCK_FIELDS(id, unresolved, pieces, network_pieces, files_read, SinceFormat(3, packs), SinceFormat(4, sizes),
-                  SinceFormat(6, labels))
+                  SinceFormat(6, labels), SinceFormat(11, bookmark))
 };
 
 // The records of one epoch. Unless it is the first, it repeats what earlier ones recorded after `from`.

@@ -76,7 +76,9 @@ class ProtocolIo {
   // Whether hosts can be refilled with the log from the results folder.
   virtual bool folder_holds(const StoredFile& log) = 0;
   // Reads the records of earlier coordinators. Answered by Leader::on_caught_up.
-  virtual void catch_up(const Ledger& ledger) = 0;
+  virtual void catch_up(const History& history) = 0;
+  // For the manifest of a ledger's new checkpoint. All the ledger's logs have been read.
+  virtual std::optional<LedgerBookmark> bookmark_for(const Ledger& ledger) = 0;
   // Checksums of the hosts' files that guests have been seen to read.
   [[nodiscard]] virtual Fingerprints files_read(Instant before) const = 0;
   // Hashes of what else they have been told about those, each by its guest::question_about.

@@ -17,6 +17,7 @@ enum class Remedy : uint8_t {
 enum class FailureCause : uint8_t {
   kOther,
   kFullDisks,
+  kFullMemory,
   kLostRecords,  // It holds only until `collect` has looked again.
   kUnlikeOtherRuns,
 };

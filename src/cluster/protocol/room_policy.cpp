@@ -68,7 +68,7 @@ Verdict RoomPolicy::failure_for(const EpochDriver& driver, const Shortage& short
                   members == 1 ? "" : "s", blame(shortage.host, shortage.reason),
                   away.empty() ? "" : ", and has lost " + host_names(away)),
       shortage.is_of_guests() && !may_have_room(away, driver) ? Remedy::kNone : Remedy::kMoreHosts};
-  verdict.cause = shortage.of == Shortage::Of::kMemory ? FailureCause::kOther : FailureCause::kFullDisks;
+  verdict.cause = shortage.of == Shortage::Of::kMemory ? FailureCause::kFullMemory : FailureCause::kFullDisks;
   return verdict;
 }
 

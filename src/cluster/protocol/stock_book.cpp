@@ -19,6 +19,10 @@ uint64_t bytes_under(const Stock& stock, std::string_view prefix) {
 
 uint64_t bytes_of_checkpoints(const Stock& stock) { return bytes_under(stock, kCheckpointsFolder); }
 
+uint64_t bytes_of_logs(const Stock& stock) { return bytes_under(stock, kLogsFolder); }
+
+uint64_t bytes_of_run(const Stock& stock) { return stock.passing_bytes + bytes_under(stock, ""); }
+
 // Guests that are being restored, or are repeating what they did, will be as large again as they have been seen.
 void StockBook::note(HostId host, Stock stock) {
   uint64_t memory_now = 0;
@@ -79,7 +83,7 @@ bool StockBook::is_filled_by_others(HostId host) const {
   if (stock == nullptr) {
     return false;
   }
-  return stock->disk_free_bytes + stock->passing_bytes + bytes_under(*stock, "") < stock->disk_size_bytes / kSmallPart;
+  return stock->disk_free_bytes + bytes_of_run(*stock) < stock->disk_size_bytes / kSmallPart;
 }
 
 }  // namespace simclock::cluster

@@ -7,6 +7,9 @@
 namespace simclock::cluster {
 
 uint64_t bytes_of_checkpoints(const Stock& stock);
+uint64_t bytes_of_logs(const Stock& stock);
+// All that the run takes of the host's disk.
+uint64_t bytes_of_run(const Stock& stock);
 
 // What a coordinator knows of hosts' room and guests' sizes. A host that has said nothing has no limits.
 class StockBook {

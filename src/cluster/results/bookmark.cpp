@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/anchored.h"
+#include "base/compression.h"
 #include "base/parallel.h"
 #include "base/serialize.h"
 #include "cluster/store/disk.h"
@@ -19,6 +20,8 @@ constexpr std::string_view kKind = "SCBOOKM\n";
 constexpr size_t kFilesAtOnce = 8;
 // Each syncs the output of every guest that has printed since the last.
 constexpr int kRestPerBookmark = 10;
+// The clerks sync them with each checkpoint. It is enough for tens of thousands of files.
+constexpr size_t kMostPackedBytes = 1 << 20;
 
 }  // namespace
 
@@ -61,8 +64,7 @@ void Bookmarker::note(uint32_t epoch, const LoggedSightings& logged) {
 }
 
 // Up to `reach`, each binds the run for ever or never, so its epoch no longer matters.
-std::vector<LoggedSightings> Bookmarker::settle_sightings(Instant reach, const BindingUntil& binding_until) {
-  const std::scoped_lock lock(mutex_);
+void Bookmarker::settle_sightings(Instant reach, const BindingUntil& binding_until) {
   for (auto each = first_given_.lower_bound({1, {}, {}, {}}); each != first_given_.end();) {
     const auto given = each->second;
     if (const auto entry = each++; given.first <= reach) {
@@ -73,15 +75,37 @@ std::vector<LoggedSightings> Bookmarker::settle_sightings(Instant reach, const B
       }
     }
   }
-  std::vector<LoggedSightings> settled;
+}
+
+std::vector<LoggedSightings> Bookmarker::sightings_before(Instant until, const BindingUntil& binding_until) const {
+  std::vector<LoggedSightings> binding;
   for (const auto& [key, given] : first_given_) {
-    if (const auto& [epoch, kind, file, answer] = key; epoch == 0) {
-      settled.push_back({given.second, {{kind, file, answer}}, given.first});
+    const auto& [epoch, kind, file, answer] = key;
+    const auto is_settled_sooner = [&, &key = key, &given = given] {
+      Answer settled = key;
+      std::get<0>(settled) = 0;
+      return first_given_.contains(settled) && first_given_.at(settled) <= given;
+    };
+    if (epoch == 0 || (given.first < until && !is_settled_sooner() && given.first < binding_until(epoch))) {
+      binding.push_back({given.second, {{kind, file, answer}}, given.first});
     }
   }
   // Only the first few thousand are told to workers.
-  std::ranges::stable_sort(settled, {}, &LoggedSightings::interval);
-  return settled;
+  std::ranges::stable_sort(binding, {}, &LoggedSightings::interval);
+  return binding;
+}
+
+std::optional<std::string> Bookmarker::pack_sightings(Instant checkpoint, Instant final_until,
+                                                      const BindingUntil& binding_until) {
+  const std::scoped_lock lock(mutex_);
+  settle_sightings(final_until - 1ns, binding_until);
+  std::string packed = has_too_many_to_pack_ ? "" : compress(encode(sightings_before(checkpoint, binding_until)));
+  has_too_many_to_pack_ |= packed.size() > kMostPackedBytes;
+  return has_too_many_to_pack_ ? std::nullopt : std::optional(std::move(packed));
+}
+
+std::vector<LoggedSightings> Bookmarker::unpack_sightings(const std::string& packed) {
+  return decode<std::vector<LoggedSightings>>(decompress(packed));
 }
 
 void Bookmarker::advance(Instant final_until, const BindingUntil& binding_until,
@@ -94,7 +118,11 @@ void Bookmarker::advance(Instant final_until, const BindingUntil& binding_until,
     draft_ = draft();
     return;
   }
-  draft_->sightings = settle_sightings(draft_->reach, binding_until);
+  {
+    const std::scoped_lock lock(mutex_);
+    settle_sightings(draft_->reach, binding_until);
+    draft_->sightings = sightings_before(kStart, binding_until);
+  }
   store(*draft_);
   draft_.reset();
   rests_until_ = began + kRestPerBookmark * (WallClock::now() - began);

@@ -21,7 +21,7 @@ struct Bookmark {
   SIMCLOCK_FIELDS(reach, writer, logs, sightings)
 };
 
-// The bookmarks of one results folder. Any thread may call `note`, and one at a time the rest.
+// The bookmarks of one results folder. Any thread may call `note` and `pack_sightings`, and one at a time the rest.
 class Bookmarker {
  public:
   // By an epoch's number: from where its records are abandoned.
@@ -39,16 +39,25 @@ class Bookmarker {
   void advance(Instant final_until, const BindingUntil& binding_until, const std::function<Bookmark()>& draft);
   void remove();
 
+  // As in a LedgerBookmark: all that bind the run from before `checkpoint`, unless they are too many for that.
+  // `final_until` is of an earlier ledger, which is committed.
+  std::optional<std::string> pack_sightings(Instant checkpoint, Instant final_until, const BindingUntil& binding_until);
+  static std::vector<LoggedSightings> unpack_sightings(const std::string& packed);
+
  private:
   using Answer = std::tuple<uint32_t, guest::Sighting::Kind, std::string, std::string>;  // Its epoch comes first.
 
   [[nodiscard]] std::filesystem::path path() const;
-  std::vector<LoggedSightings> settle_sightings(Instant reach, const BindingUntil& binding_until);
+  // For both, the mutex must be held.
+  void settle_sightings(Instant reach, const BindingUntil& binding_until);
+  // Those that are settled, and the others from before `until` that bind.
+  [[nodiscard]] std::vector<LoggedSightings> sightings_before(Instant until, const BindingUntil& binding_until) const;
   void store(const Bookmark& bookmark);
 
   HeldFolder results_;
   std::mutex mutex_;
   std::map<Answer, std::pair<Instant, HostId>> first_given_;
+  bool has_too_many_to_pack_ = false;
   std::optional<Bookmark> draft_;
   records::FileStarts synced_;
   WallTime rests_until_;

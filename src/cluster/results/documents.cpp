@@ -94,6 +94,7 @@ void from_json(const nlohmann::json& json, Summary::Event& event) {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(FailureCause, {{FailureCause::kOther, "other"},
                                             {FailureCause::kFullDisks, "full_disks"},
+                                            {FailureCause::kFullMemory, "full_memory"},
                                             {FailureCause::kLostRecords, "lost_records"},
                                             {FailureCause::kUnlikeOtherRuns, "unlike_other_runs"}})
 SIMCLOCK_JSON_KEYS(Summary::Packets, sent, delivered, dropped)
@@ -114,7 +115,7 @@ SIMCLOCK_JSON_KEYS(ProgressLine, wall_seconds, virtual_ns, saved_until_ns, packe
 SIMCLOCK_JSON_KEYS(Usage::Guest, name, system_calls, tcp_retransmits, tcp_timeouts, kernel_bytes, real_cpu_seconds,
                    chores)
 SIMCLOCK_JSON_KEYS(Usage::Host, name, waited_seconds, held_back_seconds, peak_memory_bytes)
-SIMCLOCK_JSON_KEYS(Usage, guests, hosts, wall_time)
+SIMCLOCK_JSON_KEYS(Usage, guests, hosts, wall_time, peak_memory_bytes, peak_disk_bytes)
 
 namespace {
 

@@ -163,6 +163,9 @@ struct Usage {
   std::vector<Guest> guests;
   std::vector<Host> hosts;
   WallTimeUse wall_time;
+  // The most that the run has taken on all its hosts together.
+  uint64_t peak_memory_bytes = 0;
+  uint64_t peak_disk_bytes = 0;
 };
 
 // Why hosts could not begin a run. A study's run leaves this beside its folder, for the study.

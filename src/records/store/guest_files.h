@@ -36,7 +36,8 @@ class EndingWatch {
   explicit EndingWatch(size_t guests);
   ~EndingWatch();
 
-  // Takes each tape's segments in order from its first, and ignores one that it has had. Throws DamagedRecords.
+  // Takes each tape's segments in order, from any before its files, and ignores one that it has had. Throws
+  // DamagedRecords.
   std::optional<Divergence> add(TapeId id, ByteView segment_file);
 
  private:

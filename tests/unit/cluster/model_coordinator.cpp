@@ -285,7 +285,7 @@ void Coordinator::gather(const Gather& request) {
   });
 }
 
-void Coordinator::catch_up(const Ledger&) {
+void Coordinator::catch_up(const History&) {
   timeline_.after(timeline_.delay() + time_to_read_logs, [this] {
     if (alive()) {
       knows_files_read_ = true;

@@ -94,7 +94,8 @@ class Coordinator final : private ProtocolIo {
   void adopt(const cluster::Hosts& /*members*/, const engine::Plan& /*plan*/) override {}
   void gather(const Gather& request) override;
   bool folder_holds(const StoredFile& log) override { return hosts_.has(kResultsFolder, log); }
-  void catch_up(const Ledger& ledger) override;
+  void catch_up(const History& history) override;
+  std::optional<LedgerBookmark> bookmark_for(const Ledger& /*ledger*/) override { return std::nullopt; }
   [[nodiscard]] Fingerprints files_read(Instant /*before*/) const override { return {}; }
   [[nodiscard]] Fingerprints answers_given() const override { return {}; }
   [[nodiscard]] const Charter& charter() const override {
