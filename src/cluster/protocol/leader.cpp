@@ -293,6 +293,8 @@ void Leader::act(const Decision& decision) {
   std::visit(Overloaded{[](const GoOn&) {},
                         [this](const Restart& restart) {
                           note_fault(restart.lost, restart.cause, restart.since.value_or(now_));
+                          // It would not have been a replay anyway.
+                          no_replay_because_ = restart.keeps_workers ? no_replay_because_ : "";
                           call_election(restart.keeps_workers);
                           if (restart.cut.size() == 2) {
                             cut_search_.emplace(io_, roster_, epoch_, restart.cut, now_, policy_.host_timeout);
