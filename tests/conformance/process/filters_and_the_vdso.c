@@ -20,11 +20,12 @@ int main(void) {
   const int clocks[] = {
       CLOCK_REALTIME, CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW, CLOCK_REALTIME_COARSE, CLOCK_MONOTONIC_COARSE,
       CLOCK_BOOTTIME, CLOCK_TAI};
-  struct timespec first[CLOCK_TAI + 1], resolution, reading;
+  struct timespec first[CLOCK_TAI + 1], resolutions[CLOCK_TAI + 1], reading;
   for (size_t index = 0; index < sizeof clocks / sizeof *clocks; ++index) {
     CHECK_EQ(syscall(SYS_clock_gettime, clocks[index], &first[clocks[index]]), 0);
+    CHECK_EQ(syscall(SYS_clock_getres, clocks[index], &resolutions[clocks[index]]), 0);
   }
-  CHECK_EQ(syscall(SYS_clock_getres, CLOCK_MONOTONIC, &resolution), 0);
+  sleep_ms(10);  // For the coarse ones to move.
   CHECK_EQ(clock_getres(CLOCK_THREAD_CPUTIME_ID, &reading), 0);
   CHECK_ERRNO(clock_getres(CLOCK_TAI + 32, &reading), EINVAL);
   CHECK_ERRNO(clock_gettime(CLOCK_TAI + 32, &reading), EINVAL);
@@ -33,7 +34,7 @@ int main(void) {
   refuse(SYS_clock_gettime);
   refuse(SYS_clock_getres);
   for (size_t index = 0; index < sizeof clocks / sizeof *clocks; ++index) {
-    const struct timespec before = first[clocks[index]];
+    const struct timespec before = first[clocks[index]], resolution = resolutions[clocks[index]];
     CHECK_EQ(clock_gettime(clocks[index], &reading), 0);
     const long passed = (reading.tv_sec - before.tv_sec) * 1000000000 + reading.tv_nsec - before.tv_nsec;
     CHECK(passed > 0 && passed < 100000000);

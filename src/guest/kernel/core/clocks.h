@@ -15,6 +15,9 @@ namespace simclock::kernel {
 
 // How a guest's clocks follow true virtual time. The vDSO does the same arithmetic.
 struct Clocks {
+  // The coarse clocks move only so often, as under Debian's HZ. Programs rely on two readings of one being equal.
+  static constexpr Duration kTick = 4ms;
+
   Duration monotonic_offset{};
   Duration realtime_offset{};
   int64_t drift_ppb = 0;
@@ -39,6 +42,7 @@ struct Clocks {
 
 // Whether the clock counts from 1970.
 bool is_realtime_clock(int clock);
+inline bool is_coarse_clock(int clock) { return clock == CLOCK_REALTIME_COARSE || clock == CLOCK_MONOTONIC_COARSE; }
 inline TimeBase base_of(int clock) { return is_realtime_clock(clock) ? TimeBase::kRealtime : TimeBase::kMonotonic; }
 // A step of CLOCK_REALTIME does not shorten a wait for a span of time.
 inline int clock_to_count_on(int clock, bool absolute) {

@@ -48,7 +48,7 @@ Result<int> resolve_clock(Thread& caller, int clock) {
 }
 
 Result<int> resolve_clock_for_waiting(Thread& caller, int clock) {
-  if (clock == CLOCK_MONOTONIC_RAW || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_MONOTONIC_COARSE) {
+  if (clock == CLOCK_MONOTONIC_RAW || is_coarse_clock(clock)) {
     return Errno{EOPNOTSUPP};
   }
   if ((clock == CLOCK_REALTIME_ALARM || clock == CLOCK_BOOTTIME_ALARM) &&
@@ -60,7 +60,8 @@ Result<int> resolve_clock_for_waiting(Thread& caller, int clock) {
 
 Result<Duration> read_clock(Kernel& kernel, int clock) {
   if (!is_cpu_clock(clock)) {
-    return is_realtime_clock(clock) ? kernel.realtime() : kernel.monotonic();
+    const Duration since_tick = is_coarse_clock(clock) ? kernel.monotonic() % Clocks::kTick : 0ns;
+    return (is_realtime_clock(clock) ? kernel.realtime() : kernel.monotonic()) - since_tick;
   }
   if ((clock & kPerThread) != 0) {
     const Thread* thread = kernel.processes().find_thread(owner_of(clock));

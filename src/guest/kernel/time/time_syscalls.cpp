@@ -20,7 +20,7 @@ SyscallResult sys_clock_gettime(Thread& thread, int clock_id, UserPtr<timespec> 
 
 SyscallResult sys_clock_getres(Thread& thread, int clock, UserPtr<timespec> result) {
   TRY(resolve_clock(thread, clock));
-  return result.write_if_set(to_timespec(1ns));
+  return result.write_if_set(to_timespec(is_coarse_clock(clock) ? Clocks::kTick : 1ns));
 }
 
 SyscallResult sys_gettimeofday(Thread& thread, UserPtr<timeval> result, UserPtr<struct timezone> zone) {
