@@ -31,7 +31,7 @@ class PieceFinder {
  public:
   explicit PieceFinder(const PieceLabels& labels);
 
-  // Just one, if some piece's writer had the same ports.
+  // Only those whose writers had the same ports, if there are any. That is one, or each copier's.
   [[nodiscard]] std::set<uint32_t> pieces_for(const Territory& territory) const;
 
  private:
@@ -41,7 +41,7 @@ class PieceFinder {
     uint32_t reach = 0;  // The furthest end of this one and those before it.
   };
 
-  std::unordered_map<uint64_t, uint32_t> by_hash_;
+  std::unordered_map<uint64_t, std::set<uint32_t>> by_hash_;
   std::vector<Entry> entries_;  // In order.
 };
 

@@ -45,7 +45,7 @@ void Transit::prefetch_bytes() const {
 }
 
 void FreeTransit::operator()(Transit* transit) const {
-  if (!transit->is_whole()) {
+  if (transit->holds_bytes()) {
     transit->held().release();
   }
   pool.spare[lines_for(transit->stored_size())].push_back(transit);
@@ -66,8 +66,16 @@ OwnedTransit make_transit(const Transit& header, ByteView headers, const HeldByt
   return transit;
 }
 
+OwnedTransit copy_first_transit(ByteView row) {
+  const auto header = load<Transit>(row.data());
+  const ByteView bytes = row.first(header.carried_size()).subspan(sizeof header);
+  OwnedTransit transit = take_block(header, bytes.size());
+  std::memcpy(transit->bytes().data(), bytes.data(), bytes.size());
+  return transit;
+}
+
 Transit& made_whole(Transit& packet) {
-  if (packet.is_whole()) {
+  if (!packet.holds_bytes()) {
     return packet;
   }
   alignas(kCacheLine) thread_local std::array<uint8_t, sizeof(Transit) + kLargestMtu> room;

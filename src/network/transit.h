@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "base/buffer_page.h"
+#include "base/packet.h"
 #include "network/guest_order.h"
 #include "network/link_states.h"
 #include "network/port_id.h"
@@ -20,6 +21,8 @@ constexpr uint8_t mark_of(CheckpointNumber checkpoint) { return 1 + checkpoint %
 // checkpoints. But a bulk segment has only its headers there, and holds its payload in its sender's pages, until it
 // leaves the worker or arrives.
 struct Transit {
+  static constexpr uint8_t kGhost = 0xff;  // As `held_from`: only an IP header follows. See ghosts.h.
+
   Instant at;  // When it reaches `port`.
   Instant sent;
   Duration waited{};      // In all queues so far. Once it is dropped, the time from `sent` to that.
@@ -56,12 +59,16 @@ struct Transit {
   [[nodiscard]] bool is_landing() const { return came_from == port; }
   // Of these two, only the headers may be used unless it is whole.
   MutableByteView bytes() { return {reinterpret_cast<uint8_t*>(this + 1), size}; }
-  [[nodiscard]] ByteView with_bytes() const { return {reinterpret_cast<const uint8_t*>(this), sizeof *this + size}; }
+  [[nodiscard]] ByteView with_bytes() const { return {reinterpret_cast<const uint8_t*>(this), carried_size()}; }
+  [[nodiscard]] bool is_ghost() const { return held_from == kGhost; }
+  [[nodiscard]] bool holds_bytes() const { return !is_whole() && !is_ghost(); }
+  // Between workers, with all that follows it.
+  [[nodiscard]] size_t carried_size() const { return sizeof *this + (is_ghost() ? kIpHeaderBytes : size); }
   [[nodiscard]] bool is_whole() const { return held_from == 0; }
   [[nodiscard]] HeldBytes held() const { return load<HeldBytes>(&with_bytes()[sizeof *this + held_from]); }
   // With all that follows it.
   [[nodiscard]] size_t stored_size() const {
-    return sizeof *this + (is_whole() ? size : held_from + sizeof(HeldBytes));
+    return holds_bytes() ? sizeof *this + held_from + sizeof(HeldBytes) : carried_size();
   }
   void prefetch_bytes() const;
 
@@ -79,14 +86,11 @@ using OwnedTransit = std::unique_ptr<Transit, FreeTransit>;
 OwnedTransit make_transit(const Transit& header, ByteView bytes);
 // It takes over the hold.
 OwnedTransit make_transit(const Transit& header, ByteView headers, const HeldBytes& payload);
-// The packet itself if it is whole, or else a whole copy, which lasts until the thread's next call.
+// The packet itself if it holds no bytes, or else a whole copy, which lasts until the thread's next call.
 Transit& made_whole(Transit& packet);
 
 // The first of a row of packets that were copied with_bytes(): its size, and a copy of it.
-inline size_t first_transit_size(ByteView row) { return sizeof(Transit) + load<Transit>(row.data()).size; }
-inline OwnedTransit copy_first_transit(ByteView row) {
-  const auto header = load<Transit>(row.data());
-  return make_transit(header, row.subspan(sizeof header, header.size));
-}
+inline size_t first_transit_size(ByteView row) { return load<Transit>(row.data()).carried_size(); }
+OwnedTransit copy_first_transit(ByteView row);
 
 }  // namespace simclock::network

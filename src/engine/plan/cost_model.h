@@ -29,6 +29,8 @@ inline constexpr double kPassingHopSeconds = 0.03e-6;
 inline constexpr double kMessageSeconds = 20e-6;
 inline constexpr double kMessagesInALookahead = 2.5;
 inline constexpr double kRelayedPacketSeconds = 3e-6;
+// To write a packet's ghost for one host, and to read it there.
+inline constexpr double kGhostSeconds = 0.15e-6;
 
 // The workers, or hosts, that hold each other back most.
 struct Coupling {

@@ -8,7 +8,7 @@ namespace simclock::engine {
 PieceFinder::PieceFinder(const PieceLabels& labels) {
   for (const auto& [piece, label] : labels) {
     if (label.territory.hash != 0) {
-      by_hash_.emplace(label.territory.hash, piece);
+      by_hash_[label.territory.hash].insert(piece);
     }
     for (const Territory::Stretch& stretch : label.territory.stretches) {
       entries_.push_back({stretch, piece});
@@ -22,7 +22,7 @@ PieceFinder::PieceFinder(const PieceLabels& labels) {
 
 std::set<uint32_t> PieceFinder::pieces_for(const Territory& territory) const {
   if (const auto same = by_hash_.find(territory.hash); same != by_hash_.end()) {
-    return {same->second};
+    return same->second;
   }
   std::set<uint32_t> pieces;
   for (const auto& [first, end] : territory.stretches) {

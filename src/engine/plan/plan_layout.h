@@ -12,6 +12,7 @@
 #include "base/fields.h"
 #include "network/guest_order.h"
 #include "network/packed_routes.h"
+#include "network/transit.h"
 
 namespace simclock::engine {
 
@@ -65,13 +66,31 @@ struct Lookaheads {
   SIMCLOCK_FIELDS(from, of_news)
 };
 
+// As in port_copies.h. Both are empty if the shared ports have no copies.
+struct PortCopies {
+  std::vector<WorkerId> copiers;         // In order, one for each host.
+  std::vector<WorkerId> copier_by_rank;  // Of each guest's host.
+
+  [[nodiscard]] bool is_copier(WorkerId worker) const { return std::ranges::binary_search(copiers, worker); }
+  SIMCLOCK_FIELDS(copiers, copier_by_rank)
+};
+
 struct PlanLayout {
   network::GuestOrder order;
   network::LinkStates link_states;
   network::PackedRoutes routes;
   std::vector<PortPlace> ports;
   Lookaheads lookahead;
-  SIMCLOCK_FIELDS(order, link_states, routes, ports, lookahead)
+  PortCopies copies;
+
+  [[nodiscard]] bool is_copied(network::PortId port) const {
+    return !copies.copiers.empty() && ports[port].stage == Stage::kShared && ports[port].worker != kNoWorker;
+  }
+  // The one that takes the packet itself at its next port.
+  [[nodiscard]] WorkerId worker_for(const network::Transit& packet) const {
+    return is_copied(packet.port) ? copies.copier_by_rank[packet.destination] : ports[packet.port].worker;
+  }
+  SIMCLOCK_FIELDS(order, link_states, routes, ports, lookahead, copies)
 };
 
 }  // namespace simclock::engine

@@ -5,6 +5,7 @@
 #include "base/serialize.h"
 #include "engine/plan/clock_tree.h"
 #include "engine/plan/forecast.h"
+#include "engine/plan/port_copies.h"
 #include "engine/plan/port_workers.h"
 #include "engine/plan/retiming.h"
 #include "engine/plan/territories.h"
@@ -21,6 +22,7 @@ struct Cuts {
   std::vector<PortPlace> ports;
   Lookaheads lookahead;
   double slowdown = 0;
+  std::vector<WorkerId> copiers;
 };
 
 Cuts rated(const PlanBasis& basis, Cuts cuts) {
@@ -42,15 +44,41 @@ Cuts cut_network(const PlanBasis& basis, Duration first_cut) {
   return cuts;
 }
 
+Cuts with_copies_of_shared_ports(const PlanBasis& basis) {
+  Cuts cuts{basis.guests, place_ports_for_copies(basis)};
+  cuts.copiers = add_copiers(cuts.guests, cuts.ports);
+  for (GuestPlacement::Share& share : cuts.guests.shares) {
+    share.relay_load += basis.workload.of_ghosts();
+  }
+  const PlanBasis its{basis.scenario, basis.turns, basis.workload, cuts.guests};
+  cuts.lookahead = find_lookaheads(its, cuts.ports);
+  extend_to_copiers(cuts.lookahead, cuts.guests, cuts.copiers);
+  // A copier runs ahead of its host's guests, so the short hops to those make nobody wait.
+  Lookaheads waited_for = cuts.lookahead;
+  std::ranges::for_each(cuts.copiers, [&](WorkerId copier) { waited_for.from[copier].clear(); });
+  cuts.slowdown = forecast(its, cuts.ports, waited_for);
+  return cuts;
+}
+
 // The way to a shared port needs the lookahead of a cut between workers if its senders are on one host, and that of a
 // cut between hosts if not. Which it is shows only once the ports are placed.
 Cuts cut_network(const PlanBasis& basis) {
   Cuts cuts = cut_network(basis, basis.guests.host_gap);
   const auto is_shared = [&](PortId port) { return cuts.ports[port].stage == Stage::kShared; };
-  if (basis.guests.worker_gap < basis.guests.host_gap && std::ranges::any_of(basis.turns.used_ports(), is_shared)) {
-    if (Cuts other = cut_network(basis, basis.guests.worker_gap); other.slowdown < cuts.slowdown) {
-      return other;
+  if (std::ranges::none_of(basis.turns.used_ports(), is_shared)) {
+    return cuts;
+  }
+  const auto consider = [&](Cuts other) {
+    if (other.slowdown < cuts.slowdown) {
+      cuts = std::move(other);
     }
+  };
+  if (basis.guests.worker_gap < basis.guests.host_gap) {
+    consider(cut_network(basis, basis.guests.worker_gap));
+  }
+  if (basis.guests.shares.front().has_far_peers) {
+    if (getenv("SC_FORCE")) return with_copies_of_shared_ports(basis);
+    consider(with_copies_of_shared_ports(basis));
   }
   return cuts;
 }
@@ -61,6 +89,9 @@ Plan summary_of(const Cuts& cuts) {
     if (port.worker != kNoWorker) {
       ++plan.workers[port.worker].ports;
     }
+  }
+  for (const WorkerId copier : cuts.copiers) {
+    plan.workers[copier].ports = plan.workers[cuts.copiers.front()].ports;
   }
   for (WorkerId from = 0; from < plan.workers.size(); ++from) {
     const uint32_t host = plan.workers[from].host;
@@ -135,16 +166,20 @@ Plan Planner::plan(const PlanRequest& request) const {
     }
   }
   Plan plan = summary_of(cuts);
-  plan.tree = choose_clock_tree(cuts.guests, cuts.lookahead, scenario.window);
+  plan.tree = cuts.copiers.empty() ? choose_clock_tree(cuts.guests, cuts.lookahead, scenario.window) : ClockTree{};
   plan.hop_seconds = traffic.hop_seconds();
   std::vector<Territory> territories = find_territories(scenario, order, cuts.ports, plan.workers.size());
+  for (const WorkerId copier : cuts.copiers) {
+    territories[copier] = territories[cuts.copiers.front()];
+  }
   for (WorkerId id = 0; WorkerSummary & worker : plan.workers) {
     worker.territory = std::move(territories[id++]);
     for (const GuestId guest : request.guest_sizes.empty() ? std::vector<GuestId>{} : worker.guests) {
       worker.sizes.push_back(request.guest_sizes.at(guest));
     }
   }
-  plan.details = encode(PlanLayout{order, link_states, routes, std::move(cuts.ports), std::move(cuts.lookahead)});
+  plan.details = encode(PlanLayout{order, link_states, routes, std::move(cuts.ports), std::move(cuts.lookahead),
+                                   describe_copies(cuts.guests, order, cuts.copiers)});
   return plan;
 }
 

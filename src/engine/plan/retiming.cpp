@@ -80,6 +80,19 @@ std::vector<PortPlace> place_ports(const PlanBasis& basis, Duration first_cut) {
   return ports;
 }
 
+// No flight follows a copy, so nearly all of a path's latency is spent on reaching it.
+std::vector<PortPlace> place_ports_for_copies(const PlanBasis& basis) {
+  std::vector<PortPlace> ports = classify_ports(basis, basis.guests.host_gap);
+  for (const PortId port : basis.turns.used_ports()) {
+    if (ports[port].stage == Stage::kShared) {
+      const Duration spent = -basis.turns.to_guests(port);
+      const Duration halfway = spent + (basis.turns.longest_lead(port) - spent) / 2;
+      ports[port] = PortPlace{std::min(halfway, spent + basis.guests.host_gap / kLocalCutDivisor), 0};
+    }
+  }
+  return ports;
+}
+
 Lookaheads find_lookaheads(const PlanBasis& basis, const std::vector<PortPlace>& ports) {
   const TurnGraph& turns = basis.turns;
   const size_t worker_count = basis.guests.workers.size();

@@ -10,6 +10,9 @@ namespace simclock::engine {
 // `first_cut` of its latency on reaching the first widely shared port.
 std::vector<PortPlace> place_ports(const PlanBasis& basis, Duration first_cut);
 
+// Likewise, for add_copiers(). The shared ports are all the first worker's.
+std::vector<PortPlace> place_ports_for_copies(const PlanBasis& basis);
+
 Lookaheads find_lookaheads(const PlanBasis& basis, const std::vector<PortPlace>& ports);
 
 }  // namespace simclock::engine

@@ -30,4 +30,6 @@ double Workload::of_relay(size_t guests, size_t hosts) const {
   return guests * packets_of_a_guest_ * share_for_other_hosts * cost::kRelayedPacketSeconds;
 }
 
+double Workload::of_ghosts() const { return by_guest_.size() * packets_of_a_guest_ * cost::kGhostSeconds; }
+
 }  // namespace simclock::engine

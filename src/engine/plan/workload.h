@@ -19,6 +19,8 @@ class Workload {
   [[nodiscard]] double of_port(PortId port) const { return total_ * share_of_hops_ * traffic_.share(port); }
   // Of the relay of a host that has these guests, among `hosts`.
   [[nodiscard]] double of_relay(size_t guests, size_t hosts) const;
+  // Of each relay, if all hosts have copies of the shared ports.
+  [[nodiscard]] double of_ghosts() const;
 
   [[nodiscard]] double mean_of_a_guest() const { return by_guest_.empty() ? 0 : total_ / by_guest_.size(); }
 

@@ -148,7 +148,10 @@ class Exchange {
       while_full();
       back_off(attempt);
     }
-    desks_[to].stamp.store(next_stamp(from), std::memory_order_release);
+    // A ghost voids no promise, so whoever gets ghosts must empty its rings whatever its stamp says.
+    if (!load<network::Transit>(packet.data()).is_ghost()) {
+      desks_[to].stamp.store(next_stamp(from), std::memory_order_release);
+    }
   }
 
   // From now on, this view receives only from those that can have packets for that worker.

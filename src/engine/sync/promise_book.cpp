@@ -49,15 +49,20 @@ void PromiseBook::read_promises(std::span<WorkerState> own) {
 // A stand-in books what it repeats too, since not every host may know that the receiver has passed it.
 void PromiseBook::note_sent(WorkerId to, Instant due) {
   Entry& entry = entries_[to];
-  const bool is_past = due < entry.told.clock;
-  if (!entry.untold.empty() && (is_past || (due >= entry.untold.back().first - longest_gap_in_a_booking_ &&
-                                            due <= entry.untold.back().last + longest_gap_in_a_booking_))) {
-    Booking& last = entry.untold.back();
-    last = {std::min(last.first, due), std::max(last.last, due), to};
+  std::vector<Booking>& untold = entry.untold;
+  if (due < entry.told.clock) {
+    entry.has_untold_repeats = true;
+  } else if (!untold.empty() && due >= untold.back().first - longest_gap_in_a_booking_ &&
+             due <= untold.back().last + longest_gap_in_a_booking_) {
+    untold.back() = {std::min(untold.back().first, due), std::max(untold.back().last, due), to};
   } else {
-    entry.untold.push_back({due, due, to});
+    untold.push_back({due, due, to});
   }
   has_changed_ = true;
+}
+
+Booking PromiseBook::all_passed_by(WorkerId worker) const {
+  return {kNotStarted, entries_[worker].told.clock - 1ns, worker};
 }
 
 void PromiseBook::hear(const Booking& booking) {
@@ -146,7 +151,11 @@ std::vector<Booking> PromiseBook::tell(std::span<const WorkerState> own) {
     take(exchange_.local_workers()[local], own[local]);
   }
   std::vector<Booking> bookings;
-  for (Entry& entry : entries_) {
+  for (WorkerId worker = 0; worker < entries_.size(); ++worker) {
+    Entry& entry = entries_[worker];
+    if (std::exchange(entry.has_untold_repeats, false)) {
+      bookings.push_back(all_passed_by(worker));
+    }
     bookings.insert(bookings.end(), entry.untold.begin(), entry.untold.end());
     entry.untold.clear();
   }
@@ -157,7 +166,7 @@ std::vector<Booking> PromiseBook::tell(std::span<const WorkerState> own) {
 std::vector<Booking> PromiseBook::all_bookings() const {
   std::vector<Booking> all;
   for (WorkerId worker = 0; worker < entries_.size(); ++worker) {
-    all.push_back({kNotStarted, entries_[worker].told.clock - 1ns, worker});
+    all.push_back(all_passed_by(worker));
     for (const auto& [first, last] : entries_[worker].bookings) {
       all.push_back({first, last, worker});
     }

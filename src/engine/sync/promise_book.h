@@ -53,11 +53,14 @@ class PromiseBook {
     WorkerState told;
     std::multimap<Instant, Instant> bookings;  // The first instant and the last.
     std::vector<Booking> untold;               // Of this host's packets.
+    bool has_untold_repeats = false;
     Instant shown = kNotStarted;
   };
 
   [[nodiscard]] bool is_own(WorkerId worker) const { return exchange_.local_index_of(worker) != exchange_.relay(); }
   [[nodiscard]] Instant earliest_given(const WorkerState& state, WorkerId worker) const;
+  // Whoever has this trusts no promise of the worker's that is older than the one known here.
+  [[nodiscard]] Booking all_passed_by(WorkerId worker) const;
   void take(WorkerId worker, const WorkerState& state);
 
   Exchange& exchange_;

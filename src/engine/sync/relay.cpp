@@ -1,6 +1,6 @@
-// A message is a Header, a WorkerState for each of the sender's workers if it is a neighbour, packets, a Receipt if it
-// ends a feed, Bookings, Waybills, SightingItems and NewsItems. Packets that would make it long go ahead, with only a
-// Header.
+// A message is a Header, a WorkerState for each of the sender's workers if it is a neighbour, packets, ghosts, a
+// Receipt if it ends a feed, Bookings, Waybills, SightingItems and NewsItems. Packets that would make it long go ahead,
+// with only a Header.
 
 #include "engine/sync/relay.h"
 
@@ -20,6 +20,7 @@ struct Header {
   WorkerState side;  // For a branch of the host tree.
   MessageSerial serial;
   uint64_t packet_bytes;
+  uint64_t ghost_bytes;
   uint64_t receipt_bytes;
   uint64_t bookings;
   uint64_t waybills;
@@ -37,6 +38,9 @@ struct NewsItem {
   uint64_t worker;
   News news;
 };
+
+constexpr size_t kGhostsWorthACall = 200;
+constexpr size_t kBytesOfGhosts = Relay::kBytesOfALoad / 2;
 
 // A message this often is a small load on a host, and whatever is held back is lookahead lost.
 constexpr Duration kStrideThatCostsLittle = 500us;
@@ -113,6 +117,9 @@ Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Plan
       peers_[index_of(*branch)].beyond.push_back(index);
     }
   }
+  for (const WorkerId copier : layout.copies.copiers) {
+    own_copier_ = plan.workers[copier].host == own_host ? copier : own_copier_;
+  }
   if (exchange.hears_all_directly() && !grid.has_window()) {
     promises_.emplace(exchange, layout.lookahead);
   }
@@ -125,8 +132,19 @@ size_t Relay::index_of(uint32_t host) const {
   return std::ranges::lower_bound(peers_, host, {}, &Peer::host) - peers_.begin();
 }
 
-size_t Relay::peer_for(ByteView packet) const {
-  return peer_by_worker_[layout_.ports[load<network::Transit>(packet.data()).port].worker];
+template <class Visit>
+void Relay::for_each_receiver(ByteView packet, Visit visit) const {
+  const auto header = load<network::Transit>(packet.data());
+  const WorkerId taker = layout_.worker_for(header);
+  if (!layout_.is_copied(header.port)) {
+    return visit(peer_by_worker_[taker], taker, packet);
+  }
+  const network::Ghost ghost = network::ghost_of(packet);
+  for (const WorkerId copier : layout_.copies.copiers) {
+    if (copier != own_copier_) {
+      visit(peer_by_worker_[copier], copier, copier == taker ? packet : ghost.with_bytes());
+    }
+  }
 }
 
 size_t Relay::preamble_size(const Peer& peer) const {
@@ -215,24 +233,40 @@ Relay::Snapshot Relay::take_snapshot() {
 void Relay::collect_packets(const Send& send) {
   exchange_.receive(exchange_.relay(), [&](ByteView packet) {
     kept_.note_sent(packet);
-    if (promises_) {
-      const auto header = load<network::Transit>(packet.data());
-      promises_->note_sent(layout_.ports[header.port].worker, header.at - layout_.ports[header.port].offset);
+    if (const auto header = load<network::Transit>(packet.data()); promises_ && !header.is_ghost()) {
+      promises_->note_sent(layout_.worker_for(header), header.at - layout_.ports[header.port].offset);
     }
-    if (!stand_in_ || !is_repeat(*stand_in_, packet)) {
-      add_packet(peers_[peer_for(packet)], packet, send);
-    }
+    for_each_receiver(packet, [&](size_t peer, WorkerId to, ByteView its_part) {
+      if (!stand_in_ || !is_repeat(*stand_in_, peer, to, its_part)) {
+        add_packet(peers_[peer], its_part, send);
+      }
+    });
   });
 }
 
 void Relay::add_packet(Peer& peer, ByteView packet, const Send& send) {
-  append(peer.message, packet);
+  if (!load<network::Transit>(packet.data()).is_ghost()) {
+    append(peer.message, packet);
+  } else {
+    if (peer.ghosts.empty() || peer.ghosts.back().size() >= kBytesOfGhosts) {
+      peer.ghosts.emplace_back();
+      peer.packer = {};
+    }
+    peer.packer.add(network::ghost_of(packet), peer.ghosts.back());
+  }
   if (send && !is_behind_all_) {
     send_ahead_if_long(peer, send);
   }
 }
 
 void Relay::send_ahead_if_long(Peer& peer, const Send& send) {
+  for (; peer.ghosts.size() > 1; peer.ghosts.erase(peer.ghosts.begin())) {
+    Bytes& load = peer.ghosts.front();
+    const Header header{.has_only_packets = 1, .ghost_bytes = load.size()};
+    load.insert(load.begin(), bytes_of(header).begin(), bytes_of(header).end());
+    send(peer.host, load);
+    peer.is_owed_a_serial = true;
+  }
   const MutableByteView all = peer.message;
   const size_t first = preamble_size(peer);
   if (all.size() - first < kBytesOfALoad) {
@@ -243,7 +277,7 @@ void Relay::send_ahead_if_long(Peer& peer, const Send& send) {
       until += network::first_transit_size(all.subspan(until));
     }
     // Its header takes the place of bytes that have been sent.
-    const Header header{.has_only_packets = 1};
+    const Header header{.has_only_packets = 1, .packet_bytes = until - from};
     std::memcpy(&all[from - sizeof header], &header, sizeof header);
     send(peer.host, all.first(until).subspan(from - sizeof header));
   }
@@ -263,7 +297,7 @@ Instant Relay::promise_to(const Peer& peer, const Snapshot& now) const {
 }
 
 bool Relay::has_freight(const Peer& peer) const {
-  return peer.message.size() > preamble_size(peer) || peer.is_owed_a_serial;
+  return peer.message.size() > preamble_size(peer) || !peer.ghosts.empty() || peer.is_owed_a_serial;
 }
 
 bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
@@ -319,6 +353,10 @@ void Relay::tell(Peer& peer, const Snapshot& now, const Send& send, std::span<co
                 .packet_bytes = peer.message.size() - preamble_size(peer),
                 .receipt_bytes = receipt.size(),
                 .bookings = bookings.size()};
+  for (const Bytes& load : std::exchange(peer.ghosts, {})) {
+    header.ghost_bytes = load.size();
+    append(peer.message, load);
+  }
   append(peer.message, receipt);
   append(peer.message, ByteView(reinterpret_cast<const uint8_t*>(bookings.data()), bookings.size_bytes()));
   if (host_tree_.is_branch(peer.host)) {
@@ -370,9 +408,11 @@ void Relay::feed(uint32_t host, network::CheckpointNumber since, const Send& sen
     receipt.clocks = {peer.side.clock};
   }
   kept_.for_each_sent(since, [&](ByteView packet) {
-    if (peer_for(packet) == index) {
-      add_packet(peer, packet, send_to_stand_in);
-    }
+    for_each_receiver(packet, [&](size_t receiver, WorkerId, ByteView its_part) {
+      if (receiver == index) {
+        add_packet(peer, its_part, send_to_stand_in);
+      }
+    });
   });
   std::ranges::fill(peer.news, News{});
   peer.sightings.clear();
@@ -391,11 +431,12 @@ void Relay::hear(uint32_t host, ByteView message) {
   const size_t index = index_of(host);
   Peer& peer = peers_[index];
   const auto header = load<Header>(take(message, sizeof(Header)).data());
+  const ByteView states = take(message, header.has_only_packets != 0 ? 0 : peer.workers.size() * sizeof(WorkerState));
+  const ByteView packets = take(message, header.packet_bytes);
+  pass_on(index, packets, take(message, header.ghost_bytes));
   if (header.has_only_packets != 0) {
-    return pass_on(index, message);
+    return;
   }
-  const ByteView states = take(message, peer.workers.size() * sizeof(WorkerState));
-  pass_on(index, take(message, header.packet_bytes));
   const ByteView encoded_receipt = take(message, header.receipt_bytes);
   peer.heard = std::max(peer.heard, header.serial);
   for (ByteView rest = take(message, header.bookings * sizeof(Booking)); promises_ && !rest.empty();) {
@@ -534,34 +575,44 @@ void Relay::note_sent_until(const Outlook& outlook) {
   }
 }
 
-void Relay::pass_on(size_t peer, ByteView packets) {
+void Relay::pass_on(size_t peer, ByteView packets, ByteView ghosts) {
   while (!packets.empty()) {
     ByteView rest = packets;
-    const auto header = load<network::Transit>(take(rest, sizeof(network::Transit)).data());
-    const WorkerId worker = header.port < layout_.ports.size() ? layout_.ports[header.port].worker : kNoWorker;
-    if (worker == kNoWorker || exchange_.local_index_of(worker) == exchange_.relay() || header.size > kLargestMtu) {
-      throw std::runtime_error("another host sent a packet that does not belong here");
-    }
-    const ByteView packet = take(packets, sizeof header + header.size);
-    kept_.note_received(peer, packet);
-    exchange_.send(exchange_.relay(), exchange_.local_index_of(worker), packet, [&] {
-      while_stuck_();
-      if (std::ranges::all_of(peers_, [](const Peer& each) { return each.message.size() < kLongestBacklog; })) {
-        collect_packets({});
-      }
-    });
+    take_in(peer, take(packets, network::first_transit_size(take(rest, sizeof(network::Transit)))));
   }
+  network::GhostPacker::unpack(ghosts, [&](const network::Ghost& ghost) { take_in(peer, ghost.with_bytes()); });
 }
 
-bool Relay::is_repeat(StandIn& stand_in, ByteView packet) const {
-  if (stand_in.is_repeat(fingerprint_of_packet(packet))) {
+void Relay::take_in(size_t peer, ByteView packet) {
+  const auto header = load<network::Transit>(packet.data());
+  const bool is_sound = header.port < layout_.ports.size() && header.destination < layout_.order.guests.size() &&
+                        header.size <= kLargestMtu && !header.holds_bytes();
+  const WorkerId worker = !is_sound           ? kNoWorker
+                          : header.is_ghost() ? (layout_.is_copied(header.port) ? own_copier_ : kNoWorker)
+                                              : layout_.worker_for(header);
+  if (worker == kNoWorker || exchange_.local_index_of(worker) == exchange_.relay()) {
+    throw std::runtime_error("another host sent a packet that does not belong here");
+  }
+  kept_.note_received(peer, packet);
+  ghosts_unseen_ = header.is_ghost() ? ghosts_unseen_ + 1 : 0;
+  exchange_.send(exchange_.relay(), exchange_.local_index_of(worker), packet, [&] {
+    while_stuck_();
+    if (std::ranges::all_of(peers_, [](const Peer& each) {
+          return each.message.size() + each.ghosts.size() * kBytesOfGhosts < kLongestBacklog;
+        })) {
+      collect_packets({});
+    }
+  });
+}
+
+bool Relay::is_repeat(StandIn& stand_in, size_t peer, WorkerId to, ByteView packet) const {
+  if (stand_in.is_repeat(peer, fingerprint_of_packet(packet))) {
     return true;
   }
   const auto header = load<network::Transit>(packet.data());
   const WorkerId from = layout_.ports[header.came_from].worker;
-  const PortPlace& to = layout_.ports[header.port];
-  const Instant heard = stand_in.clock_heard_by(peer_for(packet), exchange_.local_index_of(from));
-  if (header.at - to.offset < grid_.promise(heard, layout_.lookahead.between(from, to.worker))) {
+  const Instant heard = stand_in.clock_heard_by(peer, exchange_.local_index_of(from));
+  if (header.at - layout_.ports[header.port].offset < grid_.promise(heard, layout_.lookahead.between(from, to))) {
     throw ReplayedDifferently("sent a packet that the lost ones had not");
   }
   return false;
@@ -621,6 +672,11 @@ void Relay::follow_replay(StandIn& stand_in, Instant clock) {
 
 void Relay::show_what_was_heard() {
   show_promises();
+  // Or it would deal with them only when a packet waits behind them.
+  if (ghosts_unseen_ > kGhostsWorthACall) {
+    ghosts_unseen_ = 0;
+    exchange_.call(exchange_.local_index_of(own_copier_));
+  }
   const Snapshot now = take_snapshot();
   if (now.outlook.next_event > now.clock) {
     exchange_.skip_idle_time(std::max(now.clock, now.idle_until));

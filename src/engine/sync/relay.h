@@ -10,6 +10,7 @@
 #include "engine/sync/kept_traffic.h"
 #include "engine/sync/promise_book.h"
 #include "engine/sync/stand_in.h"
+#include "network/ghosts.h"
 
 namespace simclock::engine {
 
@@ -59,7 +60,9 @@ class Relay {
     std::vector<WorkerId> workers;      // None, unless it is a neighbour.
     std::vector<Lookahead> lookaheads;  // From each local worker to the nearest of `workers`.
     Duration least_lookahead = kForever;
-    Bytes message;  // Room for the header and worker states, then the packets so far.
+    Bytes message;              // Room for the header and worker states, then the packets so far.
+    std::vector<Bytes> ghosts;  // So far, in loads that are each packed afresh.
+    network::GhostPacker packer;
 
     std::optional<uint32_t> branch;  // The host through which its clocks come, if it leaves them to the tree.
     std::vector<size_t> beyond;      // Of a branch: the peers whose clocks come through it.
@@ -90,7 +93,9 @@ class Relay {
 
   [[nodiscard]] size_t preamble_size(const Peer& peer) const;
   [[nodiscard]] size_t index_of(uint32_t host) const;
-  [[nodiscard]] size_t peer_for(ByteView packet) const;
+  // Calls visit(index of a peer, its worker, the packet or its ghost) for each peer that must have one of those.
+  template <class Visit>
+  void for_each_receiver(ByteView packet, Visit visit) const;
   Snapshot take_snapshot();
   // With an empty `send`, these three hold all packets back.
   Snapshot follow_workers(const Send& send);
@@ -117,10 +122,11 @@ class Relay {
   void show_workers(Peer& peer);
   Outlook outlook_to_show(const WorkerState& state);
   void note_sent_until(const Outlook& outlook);
-  void pass_on(size_t peer, ByteView packets);
+  void pass_on(size_t peer, ByteView packets, ByteView ghosts);
+  void take_in(size_t peer, ByteView packet);
 
   // For workers that stand in for lost ones.
-  bool is_repeat(StandIn& stand_in, ByteView packet) const;
+  bool is_repeat(StandIn& stand_in, size_t peer, WorkerId to, ByteView packet) const;
   [[nodiscard]] bool has_repeated_news(const StandIn& stand_in) const;
   void follow_replay(StandIn& stand_in, Instant clock);
 
@@ -132,6 +138,8 @@ class Relay {
   std::optional<PromiseBook> promises_;  // If so, all peers are told the same, at the same time.
   std::vector<Peer> peers_;
   std::vector<uint32_t> peer_by_worker_;
+  WorkerId own_copier_ = kNoWorker;
+  size_t ghosts_unseen_ = 0;  // Since it last had a reason to wake.
   Duration least_lookahead_ = kForever;
   std::vector<WorkerState> local_;
   Instant remote_sent_until_ = kNotStarted;

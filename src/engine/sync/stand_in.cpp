@@ -7,7 +7,9 @@ namespace simclock::engine {
 
 void StandIn::note_feed(size_t peer, Receipt receipt, Instant least_clock) {
   clocks_heard_[peer] = std::move(receipt.clocks);
-  owed_.insert(receipt.packets.begin(), receipt.packets.end());
+  for (const uint64_t fingerprint : receipt.packets) {
+    owed_.insert(key_of(peer, fingerprint));
+  }
   others_clock_ = std::min(others_clock_, least_clock);
   --unfed_;
 }

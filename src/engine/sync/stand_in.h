@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "base/hash.h"
 #include "engine/sync/clock_board.h"
 #include "engine/sync/grid.h"
 
@@ -56,8 +57,8 @@ class StandIn {
   }
 
   [[nodiscard]] Instant clock_heard_by(size_t peer, size_t worker) const { return clocks_heard_[peer].at(worker); }
-  // Whether the packet's receiver has it already.
-  bool is_repeat(uint64_t fingerprint) { return owed_.erase(fingerprint) > 0; }
+  // Whether that peer has the packet already.
+  bool is_repeat(size_t peer, uint64_t fingerprint) { return owed_.erase(key_of(peer, fingerprint)) > 0; }
   [[nodiscard]] bool has_repeated_packets() const { return owed_.empty(); }
   // Returns whether, since the last call, they have come as far as another peer had heard.
   bool has_caught_up_with_another(const std::vector<WorkerState>& workers);
@@ -66,6 +67,9 @@ class StandIn {
   [[nodiscard]] Instant news_heard_until() const;
 
  private:
+  // Many peers get the same ghost.
+  static uint64_t key_of(size_t peer, uint64_t fingerprint) { return fingerprint + mix64(peer); }
+
   std::vector<std::vector<Instant>> clocks_heard_;  // By peer, and then by worker.
   size_t unfed_;
   size_t peers_caught_up_with_ = 0;

@@ -36,6 +36,8 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const HostLayout& layou
                      const events::Decisions& decisions, Exits& exits)
     : scenario_(scenario),
       layout_(layout),
+      worker_(worker),
+      is_copier_(layout.copies.is_copier(worker)),
       exits_(exits),
       numbering_(scenario),
       history_(layout.history),
@@ -49,6 +51,8 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const HostLayout& layou
   for (const auto& [id, table_entry] : entries) {
     ports_.push_back({{scenario, history_, decisions, id}, layout.ports[id].offset, table_entry, id});
     ++port_counts_[static_cast<size_t>(table_entry.stage)];
+    // A checkpoint must find each packet at the same port in every copy, so none may run ahead.
+    ports_.back().table_entry.has_one_feeder &= !is_copier_;
     if (table_entry.is_downlink) {
       is_own_guest_[numbering_.guest_of(id)] = true;
       if (events::must_land_on_time(scenario, scenario.guests[numbering_.guest_of(id)]) ||
@@ -219,6 +223,7 @@ Instant Forwarder::turn_of(const Transit& packet) const {
 // It may wait long enough to leave the cache, and is often copied out again after its first hop.
 Instant Forwarder::enqueue(OwnedTransit packet) {
   const PortPlace& place = layout_.ports[packet->port];
+  packets_at_copies_ += is_copier_ && !packet->is_ghost() ? 1 : 0;
   const Event event{.due = turn_of(*packet) - place.offset,
                     .packet = packet.get(),
                     .local = place.index,
@@ -399,6 +404,10 @@ void Forwarder::travel(const Event& event, Instant until) {
   const ForwardingTable::Hop hop = forwarding_table_.next(ports_[local].table_entry, packet);
   packet.came_from = packet.port;
   if (hop.is_exit) {
+    if (packet.is_ghost()) {
+      return std::nullopt;
+    }
+    packets_at_copies_ -= is_copier_ ? 1 : 0;
     const ForwardingTable::Exit& exit = forwarding_table_.exit(hop);
     packet.port = exit.port;
     exits_.to_worker(exit.worker, packet.at - exit.offset, network::made_whole(packet));

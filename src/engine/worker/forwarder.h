@@ -60,6 +60,9 @@ class Forwarder {
   [[nodiscard]] Instant next_event() const {
     return std::min({next_in(Stage::kInbound), next_in(Stage::kOutbound), next_in(Stage::kShared)});
   }
+  [[nodiscard]] bool is_copier() const { return is_copier_; }
+  // Ghosts lead to nothing that their packets do not, so no other worker need wait for them.
+  [[nodiscard]] bool has_only_ghosts() const { return is_copier_ && packets_at_copies_ == 0; }
   [[nodiscard]] Instant next_in(Stage stage) const {
     return std::min(queues_[static_cast<size_t>(stage)].next_due(), held_[static_cast<size_t>(stage)].next_due());
   }
@@ -109,6 +112,10 @@ class Forwarder {
   StageQueue& queue_of(Stage stage) { return queues_[static_cast<size_t>(stage)]; }
   HeldPackets& held_in(Stage stage) { return held_[static_cast<size_t>(stage)]; }
 
+  // Of the copies of a port, only the first is recorded and saved.
+  [[nodiscard]] bool speaks_for_its_ports() const { return !is_copier_ || worker_ == layout_.copies.copiers.front(); }
+  // The first of a row that a checkpoint has kept, or its ghost.
+  [[nodiscard]] network::OwnedTransit restored(ByteView row) const;
   // In true time: when its port must next deal with it.
   [[nodiscard]] Instant turn_of(const network::Transit& packet) const;
   void land(uint32_t local, network::OwnedTransit packet);
@@ -151,6 +158,9 @@ class Forwarder {
 
   const scenario::Scenario& scenario_;
   const PlanLayout& layout_;
+  WorkerId worker_;
+  bool is_copier_;
+  size_t packets_at_copies_ = 0;  // Other than ghosts.
   Exits& exits_;
   network::PortNumbering numbering_;
   const network::LinkHistory& history_;

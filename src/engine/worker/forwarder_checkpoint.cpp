@@ -5,12 +5,13 @@
 #include <utility>
 
 #include "engine/worker/forwarder.h"
+#include "network/ghosts.h"
 
 namespace simclock::engine {
 
 ForwarderState Forwarder::save(Instant at, uint8_t mark) {
   ForwarderState state{.foreseen_until = foreseen_until_};
-  for (uint32_t local = 0; local < ports_.size(); ++local) {
+  for (uint32_t local = 0; local < ports_.size() && speaks_for_its_ports(); ++local) {
     if (ports_[local].port.worth_saving(at + ports_[local].offset)) {
       state.ports.push_back(ports_[local].port.save(ports_[local].id));
     }
@@ -22,7 +23,7 @@ ForwarderState Forwarder::save(Instant at, uint8_t mark) {
   }
   for (const auto& queue : queues_) {
     queue.for_each([&](const Event& event) {
-      if (std::exchange(event.packet->checkpoint_mark, 0) != mark) {
+      if (std::exchange(event.packet->checkpoint_mark, 0) != mark && !event.packet->is_ghost()) {
         state.packets += as_text(network::made_whole(*event.packet).with_bytes());
         state.first_packet = std::min(state.first_packet, turn_of(*event.packet));
         // A router has chosen its port by the routes of the instant at which it gets there.
@@ -39,11 +40,19 @@ ForwarderState Forwarder::save(Instant at, uint8_t mark) {
         // The plan of a run without that event would not allow for the port's holding it.
         state.foreseen_until = std::max(state.foreseen_until, history_.first_event(packet->port));
         packet->checkpoint_mark = 0;
-        state.held_packets += as_text(network::made_whole(*packet).with_bytes());
+        if (!packet->is_ghost()) {
+          state.held_packets += as_text(network::made_whole(*packet).with_bytes());
+        }
       }
     }
   }
   return state;
+}
+
+network::OwnedTransit Forwarder::restored(ByteView row) const {
+  return is_copier_ && layout_.worker_for(load<network::Transit>(row.data())) != worker_
+             ? network::copy_first_transit(network::ghost_of(row).with_bytes())
+             : network::copy_first_transit(row);
 }
 
 void Forwarder::restore(const ForwarderState& state) {
@@ -67,14 +76,16 @@ void Forwarder::restore(const ForwarderState& state) {
     const auto header = load<network::Transit>(rest.data());
     if (const uint32_t local = forwarding_table_.index_of(header.port); local != ForwardingTable::kElsewhere) {
       ports_[local].table_entry.has_one_feeder = false;  // The checkpoint is a second.
-      enqueue(network::copy_first_transit(rest));
+      enqueue(restored(rest));
     }
   }
   for (ByteView rest = as_view(state.held_packets); !rest.empty();
        rest = rest.subspan(network::first_transit_size(rest))) {
     const network::PortId port = load<network::Transit>(rest.data()).port;
     if (const uint32_t local = forwarding_table_.index_of(port); local != ForwardingTable::kElsewhere) {
-      held_in(ports_[local].table_entry.stage).add(local, network::copy_first_transit(rest));
+      network::OwnedTransit packet = restored(rest);
+      packets_at_copies_ += is_copier_ && !packet->is_ghost() ? 1 : 0;
+      held_in(ports_[local].table_entry.stage).put_back(local, std::move(packet));
       set_alarm(local);
     }
   }

@@ -107,6 +107,9 @@ void Forwarder::sample_busy_ports() {
 }
 
 void Forwarder::record_samples(records::Recorder& recorder, Instant interval) {
+  if (!speaks_for_its_ports()) {
+    samples_.clear();
+  }
   std::ranges::stable_sort(samples_, {}, &records::PortSample::port);
   const auto kind_of = [](const records::PortSample& sample) {
     return std::tie(sample.port, sample.shift, sample.intervals_waited, sample.drops);

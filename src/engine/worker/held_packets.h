@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <set>
@@ -22,6 +23,15 @@ class HeldPackets {
   [[nodiscard]] const std::map<uint32_t, AtPort>& by_port() const { return by_port_; }
 
   void add(uint32_t port, network::OwnedTransit packet) { by_port_[port].packets.push_back(std::move(packet)); }
+  // In the order in which they joined. Those of a port that had copies come from several pieces of a checkpoint.
+  void put_back(uint32_t port, network::OwnedTransit packet) {
+    const auto joined_earlier = [](const network::OwnedTransit& a, const network::OwnedTransit& b) {
+      return a->at != b->at ? a->at < b->at : a->tie_order() < b->tie_order();
+    };
+    auto& packets = by_port_[port].packets;
+    const auto place = std::upper_bound(packets.begin(), packets.end(), packet, joined_earlier);
+    packets.insert(place, std::move(packet));
+  }
   network::OwnedTransit take_first(uint32_t port) {
     auto& packets = by_port_.at(port).packets;
     network::OwnedTransit first = std::move(packets.front());

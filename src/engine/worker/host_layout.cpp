@@ -16,10 +16,15 @@ HostLayout::HostLayout(const scenario::Scenario& scenario, const Plan& plan, std
       inputs(scenario.network.routers.size()),
       ends_when_settled(events::ends_when_settled(scenario)) {
   const network::PortNumbering numbering(scenario);
+  const auto copier =
+      std::ranges::find(copies.copiers, host, [&](WorkerId each) { return std::optional(plan.workers[each].host); });
   for (network::PortId id = 0; id < ports.size(); ++id) {
-    const WorkerId worker = ports[id].worker;
+    WorkerId& worker = ports[id].worker;
     if (worker == kNoWorker) {
       continue;
+    }
+    if (is_copied(id) && copier != copies.copiers.end()) {
+      worker = *copier;
     }
     if (!numbering.is_downlink(id)) {
       ++inputs[numbering.far_router(id)];

@@ -8,7 +8,7 @@
 namespace simclock::engine {
 
 // A plan's layout, and the tables that follow from it and are as large as the whole scenario. One host's workers share
-// one.
+// one. Ports that have copies are shown as its own copier's.
 struct HostLayout : PlanLayout {
   // `scenario` must outlive it. With no `host`, it serves every worker.
   HostLayout(const scenario::Scenario& scenario, const Plan& plan, std::optional<uint32_t> host = {});

@@ -78,6 +78,7 @@ class Worker final : private Forwarder::Exits {
   Pacer pacer_;
   SentPackets sent_packets_;
   CacheWarmer warmer_{forwarder_, guests_};
+  std::vector<LocalIndex> ways_to_copiers_;  // The relay stands for all on other hosts.
 
   Instant clock_;                  // Everything before this shifted time is done.
   Instant horizon_ = kNotStarted;  // Every packet that is due before this is here.

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/random.h"
+#include "base/serialize.h"
 #include "engine/sync/exchange.h"
 #include "engine/sync/ring.h"
 #include "unit/engine/test_cluster.h"
@@ -236,6 +237,70 @@ TEST_P(SplitRacks, GiveTheSameResultIfAWindowSetsTheirPortsApart) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SplitRacks, ::testing::Range<uint64_t>(0, 6));
+
+// Racks whose links to the spines are slow, lossy and changing, so that packets queue and are held there.
+scenario::Scenario random_racks(uint64_t seed) {
+  Random random(seed, "racks");
+  Sketch sketch{{.duration = 400ms, .seed = seed, .window = seed % 4 == 3 ? 700us : 0us}};
+  const auto fabric_link = [&] {
+    scenario::LinkSpec link = random_link(random);
+    link.latency = 100us;
+    link.bandwidth = {random.chance(0.7) ? 4'000'000U : 1'000'000'000U};
+    link.queue.amount += 4;
+    return link;
+  };
+  const std::array spines{sketch.router(), sketch.router()};
+  for (int rack = 0; rack < 2; ++rack) {
+    const auto leaf = sketch.router();
+    std::ranges::for_each(spines, [&](auto spine) { sketch.link(leaf, spine, fabric_link()); });
+    for (int guest = 0; guest < 6; ++guest) {
+      sketch.guest(leaf).access.latency = 1ms;
+      chatter(sketch.scenario.guests.back(), 2ms * (1 + seed % 3), 350ms);
+    }
+  }
+  for (Instant at = kStart + 101ms; at < kStart + 400ms; at += 50ms) {
+    sketch.change(at, random.below(sketch.scenario.network.links.size()), fabric_link());
+  }
+  return sketch.scenario;
+}
+
+class CopiedPorts : public ::testing::TestWithParam<uint64_t> {
+ protected:
+  void TearDown() override { std::filesystem::remove_all(folder_); }
+
+  [[nodiscard]] Plan plan_on(uint32_t hosts) const {
+    Plan plan = plan_for(scenario_, hosts, 1, 1s);
+    EXPECT_EQ(decode<PlanLayout>(plan.details).copies.copiers.size(), hosts);
+    return plan;
+  }
+
+  const scenario::Scenario scenario_ = random_racks(GetParam());
+  const Outcome alone_ = TestCluster(scenario_, plan_for(scenario_, 1, 1)).finish();
+  const std::filesystem::path folder_ = ::testing::TempDir() + "simclock-copies-" + std::to_string(getpid());
+};
+
+TEST_P(CopiedPorts, GiveTheSameResultIfHostsAreReplayed) {
+  EXPECT_EQ(with_every_host_replayed(scenario_, plan_on(4), folder_, kStart + 100ms + 31ms * (GetParam() % 7)), alone_);
+}
+
+TEST_P(CopiedPorts, RestoreAnyPlansCheckpoint) {
+  RestorePoint point = TestCluster(scenario_, plan_for(scenario_, 1, 2), {}, kStart + 100ms)
+                           .checkpoint(kStart + 100ms, folder_ / "0")
+                           .value();
+  for (const uint32_t hosts : {4, 3}) {
+    TestCluster cluster(scenario_, plan_on(hosts), point, point.at + 100ms);
+    point = cluster.checkpoint(point.at + 100ms, folder_ / std::to_string(hosts)).value();
+    EXPECT_EQ(cluster.finish(), alone_);
+  }
+  EXPECT_EQ(TestCluster(scenario_, plan_for(scenario_, 1, 1), point).finish(), alone_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CopiedPorts, ::testing::Range<uint64_t>(0, 8));
+
+TEST(RacksOnDistantHosts, KeepNearlyTheWholeLookahead) {
+  const scenario::Scenario scenario = random_racks(0);
+  EXPECT_GT(plan_for(scenario, 6, 1, 1s).lookahead_between_hosts, 1950us);
+}
 
 TEST(ManyHosts, EachRestoreFromAFewPieces) {
   const Sketch sketch = line_of(24, {.duration = 500ms}, 5ms, 20ms);

@@ -63,8 +63,8 @@ void chatter(scenario::Guest& guest, Duration mean_gap, Duration until) {
   guest.processes = {{.arguments = {std::to_string(mean_gap.count()), std::to_string(until.count())}}};
 }
 
-Plan plan_for(const scenario::Scenario& scenario, uint32_t hosts, uint32_t cores) {
-  PlanRequest request{.guest_load = std::vector<double>(scenario.guests.size(), 10)};
+Plan plan_for(const scenario::Scenario& scenario, uint32_t hosts, uint32_t cores, Duration round_trip) {
+  PlanRequest request{.host_round_trip = round_trip, .guest_load = std::vector<double>(scenario.guests.size(), 10)};
   for (uint32_t host = 0; host < hosts; ++host) {
     request.hosts.push_back({.cores = cores, .machine = host});
   }

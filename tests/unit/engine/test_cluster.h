@@ -20,7 +20,8 @@ struct Outcome {
 };
 
 // A heavy load makes the planner use every core that it is offered.
-Plan plan_for(const scenario::Scenario& scenario, uint32_t hosts, uint32_t cores);
+Plan plan_for(const scenario::Scenario& scenario, uint32_t hosts, uint32_t cores,
+              Duration round_trip = PlanRequest{}.host_round_trip);
 
 // Makes it send a packet every `mean_gap`, on average.
 void chatter(scenario::Guest& guest, Duration mean_gap, Duration until);

@@ -1,0 +1,281 @@
+// Real relays and pacers take their steps in a drawn order, around workers whose events only lead to other events.
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <set>
+
+#include "base/random.h"
+#include "base/serialize.h"
+#include "engine/sync/pacer.h"
+#include "engine/sync/relay.h"
+#include "engine/sync/sent_packets.h"
+#include "unit/engine/test_cluster.h"
+#include "unit/network/sketch.h"
+
+namespace simclock::engine {
+namespace {
+
+using network::Transit;
+
+constexpr Instant kLastEvent = kStart + 230ms;
+
+// Each worker begins a chain of events, which goes on within it or by packets.
+class ToyWorker {
+ public:
+  ToyWorker(const Plan& plan, const PlanLayout& layout, const Exchange::Descriptors& memory, WorkerId id,
+            Duration mean_gap)
+      : layout_(layout),
+        exchange_(plan, plan.workers[id].host, memory),
+        id_(id),
+        mean_gap_(mean_gap),
+        pacer_(exchange_, layout, id, Grid(0ns)),
+        sent_(layout.lookahead, id) {
+    events_.emplace(kStart + 1us * id, id);
+  }
+
+  [[nodiscard]] uint64_t history() const { return history_; }
+  [[nodiscard]] uint64_t handled() const { return handled_; }
+  [[nodiscard]] bool is_done() const { return clock_ >= kNever; }
+
+  // Like a real one, it leaves its clock behind while it rests, unless it is called.
+  void step() {
+    const Instant next = next_event();
+    if (clock_ < horizon_ && horizon_ >= kNever && next == kNever) {
+      pacer_.stopped(sent_.outlook(clock_ = kNever, kNever), kNever);
+    } else if (clock_ < horizon_) {
+      for (; next < horizon_ && next_event() == next; events_.erase(events_.begin())) {
+        handle(next, events_.begin()->second);
+      }
+      pacer_.publish(clock_ = std::min(next + 1ns, horizon_));
+    } else if (!is_done()) {
+      pacer_.stopped(sent_.outlook(clock_, next), kNever);
+      const bool is_stirred = receive();
+      const uint32_t calls = exchange_.desk(local()).calls.load();
+      const Instant horizon = pacer_.horizon(clock_, next_event());
+      const bool is_called = std::exchange(calls_, calls) != calls;
+      if (receive() || is_stirred || is_called || horizon >= std::min(next, exchange_.board(id_).quiet_until.load())) {
+        horizon_ = std::max(horizon_, horizon);
+      }
+    }
+  }
+
+ private:
+  [[nodiscard]] LocalIndex local() const { return exchange_.local_index_of(id_); }
+  [[nodiscard]] Instant next_event() const { return events_.empty() ? kNever : events_.begin()->first; }
+
+  [[nodiscard]] network::PortId port_of(WorkerId worker) const {
+    const WorkerId owner = layout_.copies.is_copier(worker) ? layout_.copies.copiers.front() : worker;
+    return std::ranges::find(layout_.ports, owner, &PortPlace::worker) - layout_.ports.begin();
+  }
+
+  void handle(Instant now, uint32_t name) {
+    ++handled_;
+    history_ = mix64(history_ + to_ns(now)) + name;
+    Random random(history_, "event");
+    const auto& [to, lookahead] = layout_.lookahead.from[id_][random.below(layout_.lookahead.from[id_].size())];
+    const Duration gap{random.chance(0.5) ? 0 : random.below(4 * mean_gap_.count())};
+    if (now > kLastEvent) {
+      return;
+    }
+    if (to == id_ || random.chance(0.3)) {
+      events_.emplace(now + gap + 1ns, name);
+      return;
+    }
+    const Instant due = now + lookahead.least() + gap;
+    const auto& by_rank = layout_.copies.copier_by_rank;
+    std::array<uint8_t, sizeof(Transit) + kIpHeaderBytes> packet{};
+    const Transit header{.at = due + layout_.ports[port_of(to)].offset,
+                         .turn = name,
+                         .port = port_of(to),
+                         .came_from = port_of(id_),
+                         .destination = static_cast<network::Rank>(std::ranges::find(by_rank, to) - by_rank.begin()) %
+                                        static_cast<network::Rank>(layout_.order.guests.size()),
+                         .size = kIpHeaderBytes,
+                         .checkpoint_mark = network::mark_of(0)};
+    copy_bytes(bytes_of(header), packet.data());
+    sent_.add(to, due, clock_);
+    exchange_.send(local(), exchange_.local_index_of(to), packet, [] {});
+  }
+
+  bool receive() {
+    const bool is_stirred = pacer_.take_stamp();
+    exchange_.receive(local(), [&](ByteView bytes) {
+      const auto packet = load<Transit>(bytes.data());
+      const Instant due = packet.at - layout_.ports[packet.port].offset;
+      EXPECT_GE(due, std::max(clock_, horizon_)) << "at worker " << id_;
+      if (!packet.is_ghost()) {
+        events_.emplace(due, packet.turn);
+      }
+    });
+    return is_stirred;
+  }
+
+  const PlanLayout& layout_;
+  Exchange exchange_;
+  WorkerId id_;
+  Duration mean_gap_;
+  Pacer pacer_;
+  SentPackets sent_;
+  std::set<std::pair<Instant, uint32_t>> events_;
+  Instant clock_ = kStart;
+  Instant horizon_ = kNotStarted;
+  uint32_t calls_ = 0;
+  uint64_t history_ = 0;
+  uint64_t handled_ = 0;
+};
+
+class ToyCluster {
+ public:
+  ToyCluster(const Plan& plan, Duration mean_gap) : plan_(plan), mean_gap_(mean_gap) {
+    for (const auto& [host, neighbours] : plan.neighbours) {
+      hosts_.try_emplace(host, *this, host, std::nullopt);
+    }
+  }
+
+  // Some parts are far slower than others for a while. One host is lost once `lost_after` events have been handled.
+  std::vector<uint64_t> run(Random random, uint64_t lost_after = UINT64_MAX) {
+    constexpr uint64_t kMostSteps = 5'000'000;
+    uint64_t salt = 0;
+    const auto is_held_up = [&](uint64_t part) { return mix64(salt + part) % 4 == 0; };
+    for (uint64_t step = 0; !is_done() && step < kMostSteps && !::testing::Test::HasFailure(); ++step) {
+      salt = step % 400 == 0 ? random.next() : salt;
+      const uint32_t number = random.below(hosts_.size());
+      const uint32_t other = random.below(hosts_.size());
+      Host& host = hosts_.at(number);
+      if (const uint64_t choice = random.below(4); choice == 0 && !is_held_up(number)) {
+        host.relay.tell_peers(sender(number));
+      } else if (choice == 1 && !is_held_up(100 * (other + 1) + number)) {
+        deliver(other, number);
+      } else if (const size_t local = random.below(host.workers.size()); !is_held_up(10'000 * (number + 1) + local)) {
+        host.workers[local].step();
+      }
+      if (step % 16 == 0 && handled() >= lost_after) {
+        lost_after = UINT64_MAX;
+        replace(number, random);
+      }
+    }
+    EXPECT_TRUE(is_done());
+    std::vector<uint64_t> histories;
+    for_each_worker([&](const ToyWorker& worker) { histories.push_back(worker.history()); });
+    return histories;
+  }
+
+  [[nodiscard]] uint64_t messages() const { return messages_; }
+  [[nodiscard]] uint64_t handled() const {
+    uint64_t all = 0;
+    for_each_worker([&](const ToyWorker& worker) { all += worker.handled(); });
+    return all;
+  }
+
+ private:
+  struct Host {
+    Host(ToyCluster& cluster, uint32_t host, std::optional<network::CheckpointNumber> replays_from)
+        : memory(Exchange::create(cluster.plan_, host, {}, CoreScheduler::Sharing::kByTheHost)),
+          exchange(cluster.plan_, host, memory),
+          relay(exchange, cluster.plan_, host, cluster.layout_, Grid(0ns),
+                {[] { return 1 << 28; }, replays_from, kStart}, [] {}) {
+      for (const WorkerId worker : exchange.local_workers()) {
+        workers.emplace_back(cluster.plan_, cluster.layout_, memory, worker, cluster.mean_gap_);
+      }
+    }
+
+    Exchange::Descriptors memory;
+    Exchange exchange;
+    Relay relay;
+    std::deque<ToyWorker> workers;
+  };
+
+  void for_each_worker(const std::function<void(const ToyWorker&)>& visit) const {
+    for (const auto& [number, host] : hosts_) {
+      std::ranges::for_each(host.workers, visit);
+    }
+  }
+  [[nodiscard]] bool is_done() const {
+    return std::ranges::all_of(
+        hosts_, [](const auto& host) { return std::ranges::all_of(host.second.workers, &ToyWorker::is_done); });
+  }
+
+  Relay::Send sender(uint32_t from) {
+    return [this, from](uint32_t to, ByteView message) {
+      ++messages_;
+      links_[{from, to}].emplace_back(message.begin(), message.end());
+    };
+  }
+  void deliver(uint32_t from, uint32_t to) {
+    if (std::deque<Bytes>& link = links_[{from, to}]; !link.empty()) {
+      hosts_.at(to).relay.hear(from, link.front());
+      hosts_.at(to).relay.show_what_was_heard();
+      link.pop_front();
+    }
+  }
+
+  // The others turn away from it one by one, and hear each other meanwhile. Each misses some of its last messages.
+  void replace(uint32_t lost, Random& random) {
+    hosts_.erase(lost);
+    for (const uint32_t peer : peers_of(plan_, lost)) {
+      std::deque<Bytes> feed;
+      hosts_.at(peer).relay.feed(lost, 0, sender(peer), [&](uint32_t, ByteView message) {
+        feed.emplace_back(message.begin(), message.end());
+      });
+      links_[{peer, lost}] = std::move(feed);
+      links_.erase({lost, peer});
+      for (int step = 0; step < 200; ++step) {
+        if (const uint32_t host = random.below(hosts_.size() + 1); host != lost) {
+          deliver(random.below(hosts_.size() + 1), host);
+          std::ranges::for_each(hosts_.at(host).workers, &ToyWorker::step);
+          hosts_.at(host).relay.tell_peers(sender(host));
+        }
+      }
+    }
+    hosts_.try_emplace(lost, *this, lost, 0);
+  }
+
+  const Plan& plan_;
+  const PlanLayout layout_ = decode<PlanLayout>(plan_.details);
+  Duration mean_gap_;
+  std::map<uint32_t, Host> hosts_;
+  std::map<std::pair<uint32_t, uint32_t>, std::deque<Bytes>> links_;
+  uint64_t messages_ = 0;
+};
+
+Plan plan_of_racks(uint32_t racks, uint32_t hosts, uint32_t cores) {
+  testing::Sketch sketch{{.duration = 1s}};
+  const auto spine = sketch.router();
+  for (uint32_t rack = 0; rack < racks; ++rack) {
+    const auto leaf = sketch.router();
+    sketch.link(leaf, spine, {.latency = 10us});
+    for (int guest = 0; guest < 6; ++guest) {
+      sketch.guest(leaf).access.latency = 100us;
+    }
+  }
+  return plan_for(sketch.scenario, hosts, cores, 20ms);
+}
+
+class PromiseSchedules : public ::testing::TestWithParam<uint64_t> {};
+
+TEST_P(PromiseSchedules, LetNoPacketComeLateAndLoseNoneWithAHost) {
+  Random random(GetParam(), "schedule");
+  const uint32_t hosts = 3 + random.below(3);
+  const Plan plan = plan_of_racks(random.chance(0.5) ? hosts : 2, hosts, 1 + random.below(3));
+  const Duration mean_gap = 500us * (1 << random.below(7));
+  ToyCluster calm(plan, mean_gap);
+  const std::vector<uint64_t> expected = calm.run(Random(random.next(), "calm"));
+  const uint64_t lost_after = random.below(calm.handled());
+  EXPECT_EQ(ToyCluster(plan, mean_gap).run(Random(random.next(), "hurt"), lost_after), expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PromiseSchedules, ::testing::Range<uint64_t>(0, 30));
+
+// Clocks would have to pass a thousand lookaheads, and a skip takes a message from every host to every other.
+TEST(SparseEvents, CostOneMessageToEachHost) {
+  constexpr uint32_t kHosts = 8;
+  const Plan plan = plan_of_racks(kHosts, kHosts, 1);
+  ToyCluster cluster(plan, 10ms);
+  cluster.run(Random(1, "sparse"));
+  EXPECT_GT(cluster.handled(), 100);
+  EXPECT_LT(cluster.messages(), 2 * (kHosts - 1) * cluster.handled());
+}
+
+}  // namespace
+}  // namespace simclock::engine
