@@ -16,6 +16,8 @@ namespace {
 // Another placement is tried in full only if it promises this much more than the best so far has turned out to give.
 constexpr double kWorthTrying = 0.9;
 constexpr double kWorthMoreWorkers = 0.5;
+// With them every host writes to every other, which the forecast leaves out.
+constexpr double kWorthCopies = 0.9;
 
 struct Cuts {
   GuestPlacement guests;
@@ -68,17 +70,15 @@ Cuts cut_network(const PlanBasis& basis) {
   if (std::ranges::none_of(basis.turns.used_ports(), is_shared)) {
     return cuts;
   }
-  const auto consider = [&](Cuts other) {
-    if (other.slowdown < cuts.slowdown) {
+  if (basis.guests.worker_gap < basis.guests.host_gap) {
+    if (Cuts other = cut_network(basis, basis.guests.worker_gap); other.slowdown < cuts.slowdown) {
       cuts = std::move(other);
     }
-  };
-  if (basis.guests.worker_gap < basis.guests.host_gap) {
-    consider(cut_network(basis, basis.guests.worker_gap));
   }
   if (basis.guests.shares.front().has_far_peers) {
-    if (getenv("SC_FORCE")) return with_copies_of_shared_ports(basis);
-    consider(with_copies_of_shared_ports(basis));
+    if (Cuts copied = with_copies_of_shared_ports(basis); copied.slowdown < cuts.slowdown * kWorthCopies) {
+      return copied;
+    }
   }
   return cuts;
 }

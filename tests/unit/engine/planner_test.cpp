@@ -251,7 +251,7 @@ TEST(Planner, GivesEachSpineAnotherHostHoweverBusyTheGuests) {
   Sketch sketch{{.window = 2ms}};
   const std::array spines{sketch.router(), sketch.router(), sketch.router()};
   PlanRequest request = hosts(6, 4);
-  request.host_round_trip = 2ms;
+  request.host_round_trip = 200us;  // Further apart, each would have copies of them all.
   for (int rack = 0; rack < 3; ++rack) {
     const auto leaf = sketch.router();
     std::ranges::for_each(spines, [&](auto spine) { sketch.link(leaf, spine); });
