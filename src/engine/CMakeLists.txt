@@ -1,6 +1,6 @@
 # plan/ decides who runs what; sync/ keeps workers in step; worker/ is what one does; images/ stores its guests;
-# host/ is the agent's side of the workers.
-file(GLOB sources CONFIGURE_DEPENDS plan/*.cpp sync/*.cpp worker/*.cpp images/*.cpp host/*.cpp)
+# files/ saves what they leave; host/ is the agent's side of the workers.
+file(GLOB sources CONFIGURE_DEPENDS plan/*.cpp sync/*.cpp worker/*.cpp images/*.cpp files/*.cpp host/*.cpp)
 add_library(simclock_engine STATIC ${sources})
 simclock_compile_in_units(simclock_engine)
 find_library(LZ4_ARCHIVE liblz4.a REQUIRED)

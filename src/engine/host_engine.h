@@ -125,7 +125,9 @@ struct Finished {
   Instant end;                        // The same on every worker.
   std::vector<std::string> failures;  // Why its guests fail the run, if they do.
   std::map<GuestId, guest::Report> reports;
-  SIMCLOCK_FIELDS(worker, end, failures, reports)
+  // The catalog and packs of what its guests left, by their paths. They are not synced, and last as the scratch folder.
+  std::vector<WrittenPack> files;
+  SIMCLOCK_FIELDS(worker, end, failures, reports, files)
 };
 
 // The workers have said again all that the other hosts had heard from the lost ones. Before this, nothing that any

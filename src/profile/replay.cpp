@@ -101,6 +101,7 @@ fs::path replay(const SavedRun& recorded, const scenario::Sampling& span, cluste
   for (scenario::Guest& guest : scenario.guests) {
     guest.host.reset();
     guest.core_at.reset();
+    guest.keep = std::vector<std::string>{guest::samples::kFolder};
   }
   settings.checkpoint_every = setup.settings.checkpoint_every;
   settings.stuck_timeout = setup.settings.stuck_timeout;

@@ -43,8 +43,8 @@ class Recorder {
   void grant(uint32_t local, Instant horizon, Instant latest_read);
   void port(const PortSample& sample);
   void usage(const UsageSample& sample);
-  // After the end: the sink for one guest's files, good until the next call.
-  guest::FileSink& files(uint32_t local);
+  // After the end.
+  void file_step(const FileStep& step);
 
   // The run ends at `end`, before its duration. Say so before closing the interval that `end` falls in.
   void ends_at(Instant end);

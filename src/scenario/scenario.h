@@ -432,6 +432,9 @@ struct Renewal {
 // Which programs a guest has: 0 for its first, and otherwise 1 more than the place of the renewal that brought them.
 using Version = uint32_t;
 
+// Patterns of the files that are copied into the results folder. With nothing, the smallest are.
+using Keep = std::optional<std::vector<std::string>>;
+
 struct Guest {
   std::string name;
   std::string group;    // Its key in the scenario. Empty if the run was saved without it.
@@ -484,6 +487,7 @@ struct Guest {
   bool is_optional = false;  // Some guest waits for it, but goes on if it fails.
   std::vector<NamedDisk> disks;
   std::vector<Renewal> renewals;
+  Keep keep;
 
   [[nodiscard]] const std::string& image_in(Version version) const {
     return version == 0 ? image : renewals[version - 1].image;
@@ -512,7 +516,7 @@ struct Guest {
                   SinceFormat(5, gives_signs), SinceFormat(5, hostname), SinceFormat(5, aliases),
                   SinceFormat(5, own_names), SinceFormat(5, later_addresses), SinceFormat(5, dns),
                   SinceFormat(6, is_drawn_from), SinceFormat(6, reports_assertions), SinceFormat(7, container),
-                  SinceFormat(7, is_optional), SinceFormat(10, disks), SinceFormat(10, renewals))
+                  SinceFormat(7, is_optional), SinceFormat(10, disks), SinceFormat(10, renewals), SinceFormat(11, keep))
 };
 
 // One file that is sent to the hosts. A folder is listed too, before what it holds.

@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "base/utf8.h"
+
 namespace simclock::verdict {
 namespace {
 
@@ -103,7 +105,24 @@ Finding Judge::make(const scenario::Check& check) {
       break;
   }
   // Its failure would not tell a bug from a report that is missing.
-  return unheard ? inconclusive(*unheard) : pending({check.command, check.folder, check.timeout.count()});
+  const auto gap = unheard ? unheard : find_left_out_file(check);
+  return gap ? inconclusive(*gap) : pending({check.command, check.folder, check.timeout.count()});
+}
+
+std::optional<std::string> Judge::find_left_out_file(const scenario::Check& check) {
+  if (!left_out_) {
+    left_out_ = find_left_out(records::FileChoice(run_.folder, run_.manifest, records::keeps_of(scenario_)));
+  }
+  for (const auto& [guest, left] : *left_out_) {
+    if (check.from.empty() || std::ranges::count(check.from, guest) > 0) {
+      return fmt::format(
+          "its command would not find {0}'s file {1}{2}, which stayed on the hosts. Say with {0}'s `keep` which files the "
+          "command needs, or with the check's `from` whose",
+          run_.name_of(guest), valid_utf8(left.largest.front().first),
+          left.files > 1 ? fmt::format(" and {} more", left.files - 1) : "");
+    }
+  }
+  return std::nullopt;
 }
 
 Finding Judge::check_metric(const scenario::Check& check, const std::optional<std::string>& unheard) {

@@ -5,6 +5,7 @@
 
 #include "records/analysis/metrics.h"
 #include "records/analysis/saved_run.h"
+#include "records/store/file_choice.h"
 #include "verdict/finding.h"
 #include "verdict/hearing.h"
 
@@ -21,6 +22,7 @@ class Judge {
   Finding make(const scenario::Check& check);
 
  private:
+  std::optional<std::string> find_left_out_file(const scenario::Check& check);
   Finding check_metric(const scenario::Check& check, const std::optional<std::string>& unheard);
   [[nodiscard]] Finding check_assertions(const scenario::Check& check, const std::optional<std::string>& unheard) const;
 
@@ -29,6 +31,7 @@ class Judge {
   std::set<GuestId> finished_;
   Hearing hearing_;
   std::optional<records::Measurements> measured_;
+  std::optional<std::map<GuestId, records::LeftOut>> left_out_;
 };
 
 }  // namespace simclock::verdict

@@ -227,10 +227,26 @@ void Agent::serve_connection(std::unique_ptr<Channel> channel, const Greeting& g
       say(*channel, switchboard_.ask(greeting.run, *request), {kTimeToJoin});
     } else if (const auto* check = std::get_if<CopyCheck>(&greeting.purpose)) {
       serve_copy_check(*channel, *check, run_folder(data_folder_, greeting.run), greeting.patience);
+    } else if (const auto* errand = std::get_if<FolderCall>(&greeting.purpose)) {
+      const auto answer = [&](Reassurer&) { return answer_folder_call(greeting.run, *errand); };
+      say(*channel, while_reassuring(*channel, greeting.patience, run_folder(data_folder_, greeting.run), answer),
+          {kTimeToJoin});
     }
   } catch (const std::exception&) {
     // The caller sees the connection close, and it is the one with a user to tell.
   }
+}
+
+FolderAnswer Agent::answer_folder_call(const std::string& run, const FolderCall& call) try {
+  if (!call.discards) {
+    return {FileStore(run_folder(data_folder_, run)).final_files()};
+  }
+  find_run(run)->discard_all();
+  tell_steward(run);
+  log_(fmt::format("discarded run {}", run));
+  return {};
+} catch (const std::runtime_error& error) {
+  return {.refusal = error.what()};
 }
 
 void Agent::begin_draining() {

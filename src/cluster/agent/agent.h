@@ -68,6 +68,7 @@ class Agent {
   void serve_coordinator(std::unique_ptr<Channel> channel, const std::string& id, const Inquiry& inquiry,
                          Duration patience);
   Facts gather_facts(HostedRun& run, const std::filesystem::path& folder, const Inquiry& inquiry) const;
+  FolderAnswer answer_folder_call(const std::string& run, const FolderCall& call);
   void tell_steward(const std::string& run);
   std::shared_ptr<HostedRun> find_run(const std::string& id);
 

@@ -30,7 +30,7 @@ size_t threads_worth_using(const Obtain& request) {
   constexpr uint64_t kBytesWorthAConnection = 16 << 20;
   uint64_t bytes = 0;
   for (const Wanted& wanted : request.files) {
-    bytes += request.purpose == Obtain::Purpose::kNewCheckpoint ? wanted.file.length : 0;
+    bytes += request.purpose == Obtain::Purpose::kNewCheckpoint || is_final_file(wanted.file.name) ? wanted.file.length : 0;
   }
   return std::min(bytes / kBytesWorthAConnection, cores_for_copying());
 }
@@ -158,9 +158,14 @@ void Copier::demand_room(Obtain::Purpose purpose, uint64_t bytes) {
 void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFiles& remote,
                         const std::stop_token& stop) {
   const StoredFile& file = wanted.file;
-  if (!stop.stop_requested() && store_.holds(file)) {
+  const bool is_final = is_final_file(file.name);
+  if (!stop.stop_requested() && (store_.holds(file) || (is_final && store_.take_from_checkpoints(file)))) {
     return;
   }
+  // No guest needs room any more.
+  const auto demand = [&](uint64_t bytes) {
+    is_final ? demand_room_for_records(store_.folder(), bytes) : demand_room(purpose, bytes);
+  };
   const OnExit leave_no_part([&] {
     std::error_code ignored;
     std::filesystem::remove(store_.folder() / (file.name + kPartialSuffix), ignored);
@@ -174,10 +179,10 @@ void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
     try {
       return !stop.stop_requested() && store_.fetch(file, [&](uint64_t offset, const auto& on_chunk) {
         const auto take = [&](ByteView chunk) {
-          demand_room(purpose, chunk.size());
+          demand(chunk.size());
           on_chunk(chunk);
         };
-        demand_room(purpose, file.length - offset);
+        demand(file.length - offset);
         ReadRequest request{file.name, offset, file.length - offset};
         // So that parity which is not its own spoils no sound log. A growing one is asked for too often to check it
         // all.
@@ -210,15 +215,33 @@ void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
   throw Missing(file.name);
 }
 
+std::vector<std::string> Copier::check_new(const std::vector<StoredFile>& files, const std::stop_token& stop) {
+  std::vector<std::string> names(files.size());
+  in_parallel(names.size(), threads_, [&](size_t item, size_t) {
+    names[item] = files[item].name;
+    if (stop.stop_requested() || !store_.holds_new_piece(files[item])) {
+      throw std::runtime_error(names[item] + " was damaged as it was written");
+    }
+  });
+  return names;
+}
+
+void Copier::seal_outcome(Outcome outcome) {
+  post([this, outcome = std::move(outcome)](const std::stop_token& stop) {
+    Outcome named = outcome;
+    for (StoredFile& file : named.files) {
+      file.name = store_.take_final_file(file.name, assignment_.epoch);
+    }
+    Done done;
+    done.outcome.include(named);
+    store_.sync(check_new(done.outcome.files, stop));
+    return done;
+  });
+}
+
 void Copier::seal_checkpoint(Checkpointed answer) {
-  post([this, answer = std::move(answer)](const std::stop_token&) {
-    std::vector<std::string> names(answer.pieces.size());
-    in_parallel(names.size(), threads_, [&](size_t item, size_t) {
-      names[item] = answer.pieces[item].name;
-      if (!store_.holds_new_piece(answer.pieces[item])) {
-        throw std::runtime_error(names[item] + " was damaged as it was written");
-      }
-    });
+  post([this, answer = std::move(answer)](const std::stop_token& stop) {
+    const std::vector<std::string> names = check_new(answer.pieces, stop);
     try {
       store_.finish_checkpoint({assignment_.epoch, answer.at});
       store_.sync(names);

@@ -22,6 +22,8 @@ class Copier {
   void prune(Pruning pruning);
   // Checks and syncs the pieces that this host's workers wrote, and then gives the answer.
   void seal_checkpoint(Checkpointed answer);
+  // The same for the outcome's files, which are named as the workers left them. It answers with Done.
+  void seal_outcome(Outcome outcome);
   // A plan takes the room of earlier workers' files as free. Waits until it is, if that much could matter.
   void await_room_of_old_files();
 
@@ -30,6 +32,8 @@ class Copier {
   Obtained obtain_all(const Obtain& request, const std::stop_token& stop);
   void obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFiles& remote, const std::stop_token& stop);
   void demand_room(Obtain::Purpose purpose, uint64_t bytes);
+  // Returns their names.
+  std::vector<std::string> check_new(const std::vector<StoredFile>& files, const std::stop_token& stop);
   void shed(const std::vector<Wanted>& files);
 
   Assignment assignment_;

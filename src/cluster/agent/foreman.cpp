@@ -60,6 +60,10 @@ void Foreman::tell(Share share, decltype(Notice::body) notice) {
             if (whole->fits) {
               return workplace_.copier.seal_checkpoint(std::move(*whole));
             }
+          } else if constexpr (std::is_same_v<Body, Done>) {
+            if (!whole->outcome.files.empty()) {
+              return workplace_.copier.seal_outcome(std::move(whole->outcome));
+            }
           }
           workplace_.assignment.tell(std::move(*whole));
         }

@@ -143,6 +143,25 @@ void HostedRun::remove_unless_begun() {
   fs::remove_all(store_.folder());
 }
 
+void HostedRun::discard_all() {
+  const std::scoped_lock lock(mutex_);
+  if (work_) {
+    throw std::runtime_error("it is at work for the run");
+  }
+  storing_setup_ = {};
+  janitor_.drain();
+  // One wait for it all would be taken for a disk that has hung.
+  for (const auto& [name, length] : store_.inventory()) {
+    const DiskWait waiting(store_.folder());
+    store_.remove(name);
+  }
+  const DiskWait waiting(store_.folder());
+  if (fs::remove_all(store_.folder()) > 0) {
+    sync_path(store_.folder().parent_path());
+  }
+  vote_file_ = VoteFile(store_.folder());
+}
+
 Vote HostedRun::vote() {
   const std::scoped_lock lock(mutex_);
   if (!work_) {

@@ -32,6 +32,8 @@ class HostedRun {
   void remove_checkpoints();
   // All of the run, unless this host has a ledger of it that shows anything or follows another epoch.
   void remove_unless_begun();
+  // Removes the run's folder. Throws std::runtime_error if the host is at work for it.
+  void discard_all();
   // Its logs stay. This does nothing while a coordinator has the run.
   void release();
   // Other hosts have shown that the run has released this one. It does nothing if the vote is no longer `as_of`.

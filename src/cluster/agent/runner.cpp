@@ -563,6 +563,9 @@ void Runner::on_event(engine::Finished event) {
   outcome_.end = event.end;
   outcome_.failures.insert(outcome_.failures.end(), event.failures.begin(), event.failures.end());
   outcome_.reports.merge(event.reports);
+  for (const auto& [path, length, checksum] : event.files) {
+    outcome_.files.push_back({fs::path(path).lexically_relative(store_.folder()), length, checksum});
+  }
   if (++finished_ == workers_) {
     answers_for_nobody_ = answers_due_ = 0;
     if (workplace_ != nullptr) {

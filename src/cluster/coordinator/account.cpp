@@ -5,10 +5,13 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/utf8.h"
 #include "records/analysis/event_account.h"
 #include "records/analysis/metrics.h"
 #include "records/analysis/summary.h"
+#include "records/store/file_choice.h"
 #include "records/store/run_description.h"
+#include "scenario/units.h"
 
 namespace simclock::cluster {
 namespace {
@@ -218,6 +221,38 @@ void describe_events(Summary& summary, const scenario::Scenario& scenario, const
   for (const std::string& warning : account.warnings) {
     add_warning(summary, warning);
   }
+}
+
+void describe_left_out(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results) {
+  if (!summary.ended) {
+    return;
+  }
+  const records::RecordsManifest manifest = records::read_manifest(results);
+  uint64_t files = 0;
+  uint64_t bytes = 0;
+  std::vector<std::pair<uint64_t, std::string>> largest;
+  for (const auto& [guest, left] : find_left_out(records::FileChoice(results, manifest, records::keeps_of(scenario)))) {
+    files += left.files;
+    bytes += left.bytes;
+    for (const auto& [path, size] : left.largest) {
+      largest.emplace_back(size, fmt::format("{}'s {} ({})", scenario.guests.at(guest).name, valid_utf8(path), scenario::format_bytes(size)));
+    }
+  }
+  if (files == 0) {
+    return;
+  }
+  std::ranges::stable_sort(largest, std::greater{}, [](const auto& each) { return each.first; });
+  largest.resize(std::min(largest.size(), kMostListed));
+  std::vector<std::string> names;
+  std::ranges::transform(largest, std::back_inserter(names), [](const auto& each) { return each.second; });
+  if (files > names.size()) {
+    names.push_back(fmt::format("and {} more", files - names.size()));
+  }
+  add_warning(summary, fmt::format("only the smallest {} of the guests' files is copied into the results, so {} stayed on "
+                                   "the hosts{}: {}. `simclock files` lists and fetches such files, and a guest's `keep` "
+                                   "chooses which are copied",
+                                   scenario::format_bytes(records::kMostBytesCopiedByDefault), scenario::format_bytes(bytes),
+                                   summary.cluster_file.empty() ? ", in agents/" : "", fmt::join(names, ", ")));
 }
 
 std::vector<Usage::Guest> guest_usage(const Outcome& outcome, const scenario::Scenario& scenario) {

@@ -32,6 +32,8 @@ void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::
 // from part of one would mislead.
 void describe_metrics(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results);
 void describe_events(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results);
+// Warns of the guests' files that the default has left on the hosts.
+void describe_left_out(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results);
 
 std::vector<Usage::Guest> guest_usage(const Outcome& outcome, const scenario::Scenario& scenario);
 

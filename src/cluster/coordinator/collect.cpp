@@ -9,6 +9,7 @@
 #include "cluster/coordinator/checks.h"
 #include "cluster/coordinator/copy_survey.h"
 #include "cluster/coordinator/existing_run.h"
+#include "cluster/coordinator/file_fetcher.h"
 #include "cluster/coordinator/history_choice.h"
 #include "cluster/coordinator/summary_ledger.h"
 #include "cluster/protocol/election.h"
@@ -140,6 +141,13 @@ std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger,
   return summary.reason;
 }
 
+RecordGatherer::FileSource files_of_hosts(const ResultsFolder& folder, const Site& site,
+                                          const std::vector<Contact>& contacts, const Setup& setup) {
+  return [&, sent = SentSources(setup, site.address_book())](const Ledger&) {
+    return fetch_from(site.address_book(), folder.path(), answering_hosts(contacts), &sent);
+  };
+}
+
 // If the last epoch's logs are missing, an abandoned one looks like the last. In a run that does not repeat, its
 // records are of another history, which must not reach the folder.
 void try_guessed_ledger(const Ledger& ledger, const ResultsFolder& folder, Site& site,
@@ -154,7 +162,7 @@ void try_guessed_ledger(const Ledger& ledger, const ResultsFolder& folder, Site&
     }
   });
   RecordGatherer gatherer(trial, setup.scenario);
-  gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, SentSources(setup, site.address_book())));
+  gatherer.take_files_from(files_of_hosts(folder, site, contacts, setup));
   Summary summary = before;
   gather_saved(gatherer, ledger, site, contacts, setup.scenario, summary);
   if (summary.virtual_seconds != before.virtual_seconds || summary.digest != before.digest) {
@@ -240,7 +248,7 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   RecordGatherer gatherer(folder.path(), setup.scenario, {.check = check_in_study},
                           followed && setup.build == build_id());
   gatherer.reread_from_folder(followed.value_or(FolderLogs::Mark{}));
-  gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, SentSources(setup, site.address_book())));
+  gatherer.take_files_from(files_of_hosts(folder, site, contacts, setup));
   Ledger ledger = guessed ? *guessed : choose_saved_ledger(votes, gatherer, summary);
   const auto conflict = gatherer.conflict_with(ledger);
   if (const auto forgotten = find_forgotten_records(ledger, summary); !conflict && !forgotten) {
@@ -279,6 +287,7 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
     if (summary.ended && !before.ended) {
       add_backtraces(summary, setup.scenario, folder.path());
     }
+    describe_left_out(summary, setup.scenario, folder.path());
     describe_metrics(summary, setup.scenario, folder.path());
     describe_checks(summary, setup.scenario, folder.path());
     if (summary.finished_guests) {

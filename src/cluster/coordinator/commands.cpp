@@ -11,6 +11,7 @@
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/coordinator.h"
 #include "cluster/coordinator/existing_run.h"
+#include "cluster/coordinator/file_fetcher.h"
 #include "cluster/coordinator/history_choice.h"
 #include "cluster/coordinator/kept_images.h"
 #include "cluster/coordinator/killed_tries.h"
@@ -69,7 +70,9 @@ Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& si
   Reporter reporter(folder, setup.setup.scenario, std::move(summary), site.host_entries(beginning.hosts),
                     invocation.observer, invocation.began);
   reporter.note_rival(beginning.rival_saved_until);
-  gatherer.take_sent_files_from(std::bind_front(&SentSources::copy, &setup.sent));
+  gatherer.take_files_from([&](const Ledger& last) {
+    return fetch_from(site.address_book(), folder.path(), hosts_of(last.electorates.back()), &setup.sent);
+  });
   Summary last;
   try {
     keep_setup(folder, setup.bytes);

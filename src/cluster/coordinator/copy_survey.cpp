@@ -48,7 +48,7 @@ std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup
   if (members.size() < 2 || !std::ranges::includes(hosts, members)) {
     return std::nullopt;
   }
-  const CopyCheck request{ledger.logs(), sent_apart(setup.bundle)};
+  const CopyCheck request{ledger.results(), sent_apart(setup.bundle)};
   const std::map<HostId, SoundCopies> answers = ask(address_book, {hosts.begin(), hosts.end()}, request);
   if (!std::ranges::all_of(members, [&](HostId host) { return answers.contains(host); })) {
     return std::nullopt;

@@ -89,6 +89,7 @@ uint64_t hash_setting(Scenario rest) {
     guest.fastest_access.reset();
     guest.later_addresses.clear();
     guest.renewals.clear();
+    guest.keep.reset();
     std::ranges::transform(guest.processes, guest.processes.begin(), without_done);
     guest.gives_signs = guest.is_drawn_from = guest.reports_assertions = false;
   }

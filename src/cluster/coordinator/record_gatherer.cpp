@@ -584,7 +584,7 @@ Shown RecordGatherer::show(const Ledger& ledger) {
                       folder_.string(), scenario::format_duration(shown_.until.time_since_epoch())));
     }
   } else if (!finished_) {
-    writer_.finish(ledger.outcome->end, copy_sent_);
+    writer_.finish(ledger.outcome->end, file_source_(ledger));
     finished_ = true;
     shown_.until = ledger.outcome->end;
     logs_.remove_all();

@@ -51,8 +51,9 @@ class RecordGatherer {
   RecordGatherer(const std::filesystem::path& folder, const scenario::Scenario& scenario, OtherRuns others = {},
                  bool uses_bookmark = false);
 
-  // Call it before the end is published, if guests may have left one of the scenario's large files.
-  void take_sent_files_from(records::CopySentFile copy_sent) { copy_sent_ = std::move(copy_sent); }
+  // Call it before the end is published.
+  using FileSource = std::function<records::CopyFile(const Ledger& last)>;
+  void take_files_from(FileSource source) { file_source_ = std::move(source); }
 
   // For a folder on a host, which no user reads and no plan has room for. Call it first. Records are then compared but
   // never shown, and kept as a spare copy of the logs only until the disk has lost an eighth of its room.
@@ -167,7 +168,7 @@ class RecordGatherer {
   std::optional<Bookmark> bookmark_;  // That this command has begun from.
   Instant reach_;                     // Of all the records that it knows of.
   records::ResultsWriter writer_;
-  records::CopySentFile copy_sent_;
+  FileSource file_source_ = [](const Ledger&) { return records::CopyFile{}; };
   records::RecordsManifest found_;  // What the folder held when it was opened.
   TapeOrigins origins_;
   FolderLogs logs_;

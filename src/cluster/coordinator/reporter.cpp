@@ -29,6 +29,7 @@ Summary with_outcome(Summary summary, const Outcome& outcome, const scenario::Sc
   describe_outcome(summary, outcome, scenario);
   describe_events(summary, scenario, results);
   add_backtraces(summary, scenario, results);
+  describe_left_out(summary, scenario, results);
   describe_metrics(summary, scenario, results);
   describe_checks(summary, scenario, results);
   records::keep_outcome(results, to_json_text(summary));

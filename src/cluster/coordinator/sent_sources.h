@@ -23,6 +23,7 @@ class SentSources {
   SentSources(const Setup& setup, const AddressBook& address_book);
 
   [[nodiscard]] size_t count() const;
+  [[nodiscard]] bool has(const ContentId& id) const { return paths_.contains(id); }
   // Hands over what this source has for the file, if anything.
   void read(size_t source, const ContentId& id, const OnData& on_data, const std::stop_token& stop = {}) const;
   // Throws std::runtime_error, with this text, if no source has it.

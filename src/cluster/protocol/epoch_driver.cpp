@@ -142,6 +142,7 @@ std::optional<EpochDriver::Loss> EpochDriver::on_obtained(HostId host, const Obt
   if (!owner && round_) {
     owner = round_->on_obtained(host, answer);
   }
+  owner = owner ? owner : final_files_.on_obtained(host, answer);
   if ((owner || restore_.take(host, answer) || repair_.take(host, answer) ||
        (tidying_ && tidying_->on_obtained(host, answer))) &&
       answer.missing) {
@@ -268,7 +269,7 @@ void EpochDriver::advance_checkpoint(WallTime now) {
   }
   const bool is_due = next_checkpoint_ == WallTime{} ||
                       (now >= next_checkpoint_ && watermark_.frontier() >= policy_.no_checkpoint_before);
-  if (!round_ && started_ && !is_replaying_ && has_committed_ && !is_cramped_ && is_due && outcomes_.empty() &&
+  if (!round_ && started_ && !is_replaying_ && has_committed_ && !is_cramped_ && is_due && !finishing() &&
       !proposal().ledger.outcome) {
     next_checkpoint_ = now + pace_.interval();
     round_began_ = now;
@@ -292,14 +293,7 @@ void EpochDriver::advance_patrol(WallTime now) {
 
 std::optional<Outcome> EpochDriver::joint_outcome() const {
   // The outcome's ledger is written over whatever it does not name of the logs, so nobody may still be reading that.
-  if (outcomes_.size() < team_.runners.size() || !patrol_.has_read_all() || !logs_.have_notes_gathered()) {
-    return std::nullopt;
-  }
-  Outcome joint;
-  for (const auto& [host, outcome] : outcomes_) {
-    joint.include(outcome);
-  }
-  return joint;
+  return patrol_.has_read_all() && logs_.have_notes_gathered() ? final_files_.joint_outcome() : std::nullopt;
 }
 
 Instant EpochDriver::final_until(const Ledger& ledger, const CheckpointManifest& manifest) const {

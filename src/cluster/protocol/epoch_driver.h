@@ -7,6 +7,7 @@
 #include "cluster/protocol/committer.h"
 #include "cluster/protocol/copy_count.h"
 #include "cluster/protocol/deployment.h"
+#include "cluster/protocol/final_files.h"
 #include "cluster/protocol/holdings.h"
 #include "cluster/protocol/live_logs.h"
 #include "cluster/protocol/log_patrol.h"
@@ -45,7 +46,7 @@ class EpochDriver {
   void on_present(HostId host, Instant until) { roll_call_.on_present(host, until); }
   void on_held(HostId host, const Held& answer);
   void on_checkpointed(HostId host, const Checkpointed& answer);
-  void on_done(HostId host, const Done& notice) { outcomes_.emplace(host, notice.outcome); }
+  void on_done(HostId host, const Done& notice) { final_files_.on_done(host, notice.outcome); }
   void on_replayed() { is_replaying_ = false; }
   void on_gathered(const Gathered& gathered);
 
@@ -94,7 +95,7 @@ class EpochDriver {
   [[nodiscard]] bool has_committed() const { return has_committed_; }
   // Every file that it inherited has been checked, and is on as many members as it can be.
   [[nodiscard]] bool repaired() const { return has_all_copies() && entering_.empty(); }
-  // Of the logs. Nothing while there are none, or while a host that is away may have some that are being made again.
+  // Of the results. Nothing while there are none, or while a host that is away may have some that are being made again.
   [[nodiscard]] std::optional<CopyCount> count_copies() const;
   // What this epoch's own hosts had as the last repair began.
   [[nodiscard]] const std::optional<CopyCount>& copies_at_hand() const { return copies_at_hand_; }
@@ -108,7 +109,7 @@ class EpochDriver {
   [[nodiscard]] bool can_checkpoint() const { return started_ && !is_replaying_ && has_committed_ && repaired(); }
   [[nodiscard]] bool running() const { return started_; }
   // Some host's workers have come to the run's end.
-  [[nodiscard]] bool finishing() const { return !outcomes_.empty(); }
+  [[nodiscard]] bool finishing() const { return final_files_.hosts_done() > 0; }
   [[nodiscard]] bool holding() const { return round_ && round_->holding(); }
   // `clock` is the slowest worker's.
   [[nodiscard]] bool is_short_of_checkpoint(Instant clock) const {
@@ -213,7 +214,7 @@ class EpochDriver {
   uint64_t rounds_over_ = 0;
   std::optional<HostId> lacked_room_;
   Instant discarded_at_;  // Another at that instant would have the same name, and could be removed in its place.
-  std::map<HostId, Outcome> outcomes_;
+  FinalFiles final_files_{team_};
 };
 
 }  // namespace simclock::cluster

@@ -13,7 +13,7 @@ std::optional<std::string> EpochDriver::find_broken_rule(const Ledger& ledger,
   const size_t least = ledger.saved_until > proposal().ledger.saved_until ? 2 : 1;
   const size_t copies = std::max(least, std::min<size_t>(voters.size(), ledger.wanted_copies));
   const size_t racks = spread_of(team_.roster, team_.members, copies).racks;
-  std::vector<StoredFile> files = ledger.logs();
+  std::vector<StoredFile> files = ledger.results();
   files.insert(files.end(), manifest.pieces.begin(), manifest.pieces.end());
   for (const StoredFile& file : files) {
     Hosts holders = team_.receipts.holders_of(file);
@@ -32,7 +32,7 @@ std::optional<std::string> EpochDriver::find_broken_rule(const Ledger& ledger,
 void EpochDriver::review_backlog() {
   if (repaired() && logs_.have_secured(backlog_.logs) && rounds_over_ >= backlog_.rounds && !backlog_.has_end) {
     backlog_ = {logs_.written(), rounds_over_ + (round_ && round_->written() ? 1 : 0),
-                outcomes_.size() == team_.runners.size()};
+                final_files_.hosts_done() == team_.runners.size()};
   }
 }
 
@@ -48,7 +48,7 @@ bool EpochDriver::has_saving_stalled(Duration patience) const {
   if (backlog_.age <= patience) {
     return false;
   }
-  uint64_t bytes = round_ ? round_->cost(advanced_at_).bytes : 0;
+  uint64_t bytes = final_files_.bytes() + (round_ ? round_->cost(advanced_at_).bytes : 0);
   for (const StoredFile& file : settled_history().files()) {
     bytes += file.length;
   }

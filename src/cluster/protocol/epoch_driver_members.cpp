@@ -126,6 +126,9 @@ void EpochDriver::copy_new_files_again() {
   if (round_ && round_->id() != proposal().ledger.checkpoint) {
     round_->copy_again();
   }
+  if (!proposal().ledger.outcome) {
+    final_files_.copy_again();
+  }
   logs_.review_partners();
 }
 

@@ -57,15 +57,16 @@ void EpochDriver::warn_of_one_rack() const {
 }
 
 std::optional<CopyCount> EpochDriver::count_copies() const {
-  const std::vector<StoredFile> logs = proposal().ledger.logs();
-  if (!repaired() || logs.empty()) {
+  const std::vector<StoredFile> results = proposal().ledger.results();
+  if (!repaired() || results.empty()) {
     return found_copies_;
   }
   std::map<std::string, Hosts> keepers = logs_.keepers();
   keepers.insert(keepers_.begin(), keepers_.end());
   CopyCount count;
-  for (const StoredFile& log : logs) {
-    count.add_file(keepers[log.name], std::bind_front(&Roster::machine_of, &team_.roster));
+  for (const StoredFile& file : results) {
+    count.add_file(is_final_file(file.name) ? team_.receipts.holders_of(file) : keepers[file.name],
+                   std::bind_front(&Roster::machine_of, &team_.roster));
   }
   return count;
 }
@@ -77,6 +78,9 @@ std::optional<Shortage> EpochDriver::refusal() const {
   if (const auto host = repair_.refused_by()) {
     return Shortage{*host, Shortage::Of::kCopies,
                     "its disk has no room for second copies of the records and checkpoint"};
+  }
+  if (const auto host = final_files_.refused_by()) {
+    return Shortage{*host, Shortage::Of::kCopies, "its disk has no room for second copies of the guests' files"};
   }
   return std::nullopt;
 }

@@ -67,13 +67,13 @@ std::optional<CopyCount> Holdings::count_copies(const Ledger& ledger,
 
 std::optional<CopyCount> Holdings::count_claimed_copies(const Ledger& ledger,
                                                         const std::function<uint64_t(HostId)>& machine_of) const {
-  const std::vector<StoredFile> logs = ledger.logs();
-  if (logs.empty()) {
+  const std::vector<StoredFile> results = ledger.results();
+  if (results.empty()) {
     return std::nullopt;
   }
   CopyCount count;
-  for (const StoredFile& log : logs) {
-    const std::vector<HostId> found = holders(log);
+  for (const StoredFile& file : results) {
+    const std::vector<HostId> found = holders(file);
     count.add_file({found.begin(), found.end()}, machine_of);
   }
   return count;

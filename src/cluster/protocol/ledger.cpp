@@ -44,10 +44,30 @@ std::string log_name(Epoch epoch, HostId host) {
   return fmt::format("{}/{}-{}.log", kLogsFolder, epoch.name(), host_name(host));
 }
 
+bool is_final_file(const std::string& name) { return name.starts_with(std::string(kFilesFolder) + '/'); }
+
+void Outcome::include(const Outcome& other) {
+  end = other.end;
+  failures.insert(failures.end(), other.failures.begin(), other.failures.end());
+  reports.insert(other.reports.begin(), other.reports.end());
+  // Several workers may rest on one pack.
+  files.insert(files.end(), other.files.begin(), other.files.end());
+  std::ranges::sort(files, {}, &StoredFile::name);
+  files.erase(std::unique(files.begin(), files.end()), files.end());
+}
+
 std::vector<StoredFile> Ledger::logs() const {
   std::vector<StoredFile> all;
   for (const EpochLogs& epoch_logs : logs_by_epoch) {
     all.insert(all.end(), epoch_logs.logs.begin(), epoch_logs.logs.end());
+  }
+  return all;
+}
+
+std::vector<StoredFile> Ledger::results() const {
+  std::vector<StoredFile> all = logs();
+  if (outcome) {
+    all.insert(all.end(), outcome->files.begin(), outcome->files.end());
   }
   return all;
 }
@@ -71,7 +91,7 @@ bool Ledger::proves_its_standing() const {
 }
 
 std::vector<StoredFile> History::files() const {
-  std::vector<StoredFile> all = ledger.logs();
+  std::vector<StoredFile> all = ledger.results();
   all.insert(all.begin(), manifest.pieces.begin(), manifest.pieces.end());
   return all;
 }

@@ -91,6 +91,10 @@ struct CheckpointId {
 
 inline constexpr const char* kCheckpointsFolder = "checkpoints";
 inline constexpr const char* kLogsFolder = "records";
+// It has a folder for each epoch that reached the end, with the packs and catalogs of the files that guests left.
+inline constexpr const char* kFilesFolder = "files";
+
+bool is_final_file(const std::string& name);
 
 // The file that `host` appends its workers' segments to during `epoch`.
 std::string log_name(Epoch epoch, HostId host);
@@ -148,14 +152,11 @@ struct Outcome {
   Instant end;
   std::vector<std::string> failures;
   std::map<GuestId, guest::Report> reports;
+  std::vector<StoredFile> files;  // That hold what the guests left.
 
   // Of other workers.
-  void include(const Outcome& other) {
-    end = other.end;
-    failures.insert(failures.end(), other.failures.begin(), other.failures.end());
-    reports.insert(other.reports.begin(), other.reports.end());
-  }
-  SIMCLOCK_FIELDS(end, failures, reports)
+  void include(const Outcome& other);
+  SIMCLOCK_FIELDS(end, failures, reports, SinceFormat(11, files))
 };
 
 // How far a ledger says that the run has come.
@@ -192,6 +193,8 @@ struct Ledger {
   Custody custody;
 
   [[nodiscard]] std::vector<StoredFile> logs() const;
+  // All that the results rest on: the logs, and the outcome's files.
+  [[nodiscard]] std::vector<StoredFile> results() const;
   // Of its own epoch, in a run that goes on.
   [[nodiscard]] bool has_no_logs_yet() const {
     return !outcome && !logs_by_epoch.empty() && logs_by_epoch.back().logs.empty();
@@ -227,7 +230,7 @@ struct History {
   Ledger ledger;
   CheckpointManifest manifest;  // Of the ledger's checkpoint.
 
-  // All that must be kept: the checkpoint's pieces and the logs.
+  // All that must be kept: the checkpoint's pieces and the results.
   [[nodiscard]] std::vector<StoredFile> files() const;
   SIMCLOCK_FIELDS(ledger, manifest)
 };

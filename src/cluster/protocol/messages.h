@@ -235,7 +235,7 @@ struct Checkpointed {
   SIMCLOCK_FIELDS(at, pieces, cost, fits, packs, labels)
 };
 
-// All the host's workers have reached the end.
+// All the host's workers have reached the end, and the outcome's files are on its disk.
 struct Done {
   Outcome outcome;
   SIMCLOCK_FIELDS(outcome)

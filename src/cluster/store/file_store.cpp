@@ -42,14 +42,17 @@ constexpr size_t kSyncThreads = 8;
 constexpr const char* kUnfinishedMark = "unfinished";
 constexpr uint64_t kBytesBetweenStops = 16 << 20;
 
+bool has_epochs(const fs::path& folder) {
+  return folder.filename() == kCheckpointsFolder || folder.filename() == kFilesFolder;
+}
+
 // Folders may be pruned meanwhile.
 void add_files(Inventory& files, const fs::path& folder, const fs::path& inner) {
   for (const fs::path& entry : list_folder(folder / inner)) {
     const fs::path name = inner / entry.filename();
     if (const auto stamp = stamp_of(entry)) {
       files.emplace(name, stamp->size);
-    } else if (name == kLogsFolder || name == kParityFolder || name.filename() == kCheckpointsFolder ||
-               inner.filename() == kCheckpointsFolder) {
+    } else if (name == kLogsFolder || name == kParityFolder || has_epochs(name) || has_epochs(inner)) {
       add_files(files, folder, name);
     }
   }
@@ -76,6 +79,13 @@ Inventory list_files(const fs::path& folder) {
 }  // namespace
 
 Inventory FileStore::inventory() const { return list_files(folder_); }
+
+Inventory FileStore::final_files() const {
+  Inventory files;
+  add_files(files, folder_, kFilesFolder);
+  std::erase_if(files, [](const auto& file) { return file.first.ends_with(kPartialSuffix); });
+  return files;
+}
 
 StreamHash FileStore::recall(const std::string& name, uint64_t length) {
   const auto stamp = stamp_of(path_inside(folder_, name));
@@ -121,6 +131,30 @@ bool FileStore::holds_new_piece(const StoredFile& piece) {
   }
   // It is of the wrong bytes, and would make them of right ones.
   fs::remove(folder_ / parity_name(piece.name));
+  return false;
+}
+
+std::string FileStore::take_final_file(const std::string& from, Epoch epoch) const {
+  std::string name = kFilesFolder / fs::path(epoch.name()) / fs::path(from).filename();
+  const DiskWait waiting(folder_ / name);
+  make_folders_for(folder_, name);
+  if (!stamp_of(folder_ / name)) {
+    share_file(path_inside(folder_, from), folder_ / name);
+  }
+  return name;
+}
+
+bool FileStore::take_from_checkpoints(const StoredFile& file) {
+  const fs::path path = path_inside(folder_, file.name);
+  for (const fs::path& checkpoint : list_folder(folder_ / kCheckpointsFolder)) {
+    if (const fs::path pack = checkpoint / path.filename(); stamp_of(pack)) {
+      const DiskWait waiting(path);
+      make_folders_for(folder_, file.name);
+      std::error_code gone;  // It may be pruned meanwhile.
+      fs::create_hard_link(pack, path, gone);
+      return !gone && holds_new_piece(file);
+    }
+  }
   return false;
 }
 
@@ -234,7 +268,7 @@ void FileStore::begin_epoch(Epoch epoch) {
   const bool returns = std::exchange(growing_, prefix) == prefix;
   std::erase_if(copies_, [&](const std::string& name) { return returns || !name.starts_with(growing_); });
   // The epoch before may have ended since a worker met rot in one of them, which changes no stamp.
-  std::erase_if(checked_, [](const auto& file) { return file.first.starts_with(kCheckpointsFolder); });
+  std::erase_if(checked_, [](const auto& file) { return file.first.starts_with(kCheckpointsFolder) || is_final_file(file.first); });
 }
 
 bool FileStore::is_growing(const std::string& name) {
@@ -400,7 +434,22 @@ void FileStore::cut_back(const std::string& name, uint64_t length, ByteView endi
   }
 }
 
+void FileStore::drop_abandoned_files(const Ledger& ledger) {
+  std::set<fs::path> committed;
+  for (const StoredFile& file : ledger.outcome ? ledger.outcome->files : std::vector<StoredFile>{}) {
+    committed.insert(fs::path(file.name).parent_path().filename());
+  }
+  for (const fs::path& top : {folder_, folder_ / kParityFolder}) {
+    for (const fs::path& path : list_folder(top / kFilesFolder)) {
+      if (const fs::path epoch = path.filename(); epoch < ledger.version.epoch.name() && !committed.contains(epoch)) {
+        remove(kFilesFolder / epoch);
+      }
+    }
+  }
+}
+
 void FileStore::drop_abandoned_records(const Ledger& ledger) try {
+  drop_abandoned_files(ledger);
   Inventory committed;
   for (const StoredFile& log : ledger.logs()) {
     committed[log.name] = log.length;

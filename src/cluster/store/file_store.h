@@ -20,8 +20,8 @@ inline constexpr const char* kScratchFolder = "scratch";
 // Of a file that is being fetched.
 inline constexpr const char* kPartialSuffix = ".partial";
 
-// The logs and checkpoints in a host's folder for one run. It trusts no file that it has not checked since the file
-// last changed. Threads may work on different files at once. Disk errors throw std::system_error.
+// The logs, checkpoints and final files in a host's folder for one run. It trusts no file that it has not checked since
+// the file last changed. Threads may work on different files at once. Disk errors throw std::system_error.
 class FileStore {
  public:
   // Hands over the file's bytes from `offset` on, and returns whether it had them all.
@@ -31,6 +31,7 @@ class FileStore {
 
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
   [[nodiscard]] Inventory inventory() const;
+  [[nodiscard]] Inventory final_files() const;
 
   // From now on, pieces of checkpoints get parity too. A run that repeats needs none, since it can go back to time 0.
   void guard_pieces() { guards_pieces_ = true; }
@@ -38,6 +39,10 @@ class FileStore {
   bool holds(const StoredFile& file);
   // The same for one that a worker has just written. Its parity is made from that reading.
   bool holds_new_piece(const StoredFile& piece);
+  // Gives a pack or catalog that workers have left a second name, among the epoch's final files, and returns that.
+  [[nodiscard]] std::string take_final_file(const std::string& from, Epoch epoch) const;
+  // The same for a pack that a checkpoint has brought here. Returns whether it now holds the file.
+  bool take_from_checkpoints(const StoredFile& file);
   // Extends a sound beginning of the file if there is one, and otherwise replaces it. Returns whether it now holds it.
   bool fetch(const StoredFile& file, const Source& source);
   // The same from this host's own damaged copy and its parity. Throws NoRoomForRecords.
@@ -70,7 +75,8 @@ class FileStore {
   // Of scratch/. A file that is being removed loses its name long before it frees its room, and still counts.
   [[nodiscard]] uint64_t scratch_bytes() const;
   void prune(const Pruning& pruning);
-  // Cuts the logs of earlier epochs back to what the ledger has of them. One of its epoch must have been committed.
+  // Cuts the logs and final files of earlier epochs back to what the ledger has of them. One of its epoch must have
+  // been committed.
   void drop_abandoned_records(const Ledger& ledger);
   // Gives this run its own names for the logs and checkpoints in another run's folder.
   void adopt(const std::filesystem::path& other);
@@ -86,6 +92,7 @@ class FileStore {
   bool remember_if_sound(const StoredFile& file, const StreamHash& checksum);
   bool is_growing(const std::string& name);
   void disown(const std::string& name);
+  void drop_abandoned_files(const Ledger& ledger);
   void cut_back(const std::string& name, uint64_t length, ByteView ending);
   [[nodiscard]] bool gets_parity(const std::string& name) const;
 

@@ -22,7 +22,7 @@ inline constexpr const char* kParityFolder = "parity";
 // These take a name in a host's folder for a run.
 bool is_piece(const std::string& name);  // Of a checkpoint.
 bool may_have_parity(const std::string& name);
-// For a checkpoint's folder, the folder with the parity of its pieces.
+// For a folder of pieces or of final files, the folder with their parity.
 std::string parity_name(const std::string& name);
 
 struct ParityStripe;

@@ -157,6 +157,13 @@ void VoteFile::set_history_aside(const Ledger& next) const {
   for (const fs::path& sent : list_folder(folder_ / kSentFolder)) {
     names.push_back(kSentFolder / sent.filename());
   }
+  std::set<fs::path> folders{aside / kSentFolder};
+  for (const fs::path& epoch : list_folder(folder_ / kFilesFolder)) {
+    for (const fs::path& file : list_folder(epoch)) {
+      make_folders_for(folder_, aside / names.emplace_back(file.lexically_relative(folder_)));
+      folders.insert({aside / kFilesFolder, aside / names.back().parent_path()});
+    }
+  }
   make_folders_for(folder_, aside / log_name({}, 0));
   fs::create_directory(folder_ / aside / kSentFolder);
   for (const fs::path& name : names) {
@@ -167,7 +174,7 @@ void VoteFile::set_history_aside(const Ledger& next) const {
       sync_or_forget(kept);
     }
   }
-  sync_path(folder_ / aside / kSentFolder);
+  std::ranges::for_each(folders, [this](const fs::path& folder) { sync_path(folder_ / folder); });
   for (fs::path folder = aside / kLogsFolder; !folder.empty(); folder = folder.parent_path()) {
     sync_path(folder_ / folder);
   }

@@ -63,6 +63,18 @@ struct SoundCopies {
   SIMCLOCK_FIELDS(names)
 };
 
+// Answered with FolderAnswer.
+struct FolderCall {
+  bool discards = false;  // The user has asked for the run's whole folder to be removed.
+  SIMCLOCK_FIELDS(discards)
+};
+
+struct FolderAnswer {
+  Inventory files;  // The final ones.
+  std::optional<std::string> refusal;
+  SIMCLOCK_FIELDS(files, refusal)
+};
+
 // Any number of BookingRequests follow, each answered with BookedByOthers. The booking ends with the connection.
 struct BookingCall {
   SIMCLOCK_NO_FIELDS
@@ -83,7 +95,7 @@ struct BookedByOthers {
 struct Greeting {
   uint32_t wire_version = kWireVersion;
   std::string run;
-  std::variant<Inquiry, PeerCall, FileCall, BookingCall, CopyCheck, CaretakerCall, HostRequest, Ballot> purpose;
+  std::variant<Inquiry, PeerCall, FileCall, BookingCall, CopyCheck, CaretakerCall, HostRequest, Ballot, FolderCall> purpose;
   Duration patience = 5s;  // The caller gives up on an agent that sends nothing for this long.
   bool asks_who = false;   // The first answer is then JoinedAs.
   SIMCLOCK_FIELDS(wire_version, run, purpose, patience, asks_who)

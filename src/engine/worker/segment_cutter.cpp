@@ -2,6 +2,7 @@
 
 #include "base/coarse_clock.h"
 #include "base/task.h"
+#include "engine/files/file_saver.h"
 
 namespace simclock::engine {
 namespace {
@@ -11,24 +12,6 @@ constexpr auto kWallTimeBetweenSegments = 250ms;
 constexpr size_t kMostPendingBytes = 16 << 20;
 
 }  // namespace
-
-// Keeps memory bounded however large the files are.
-class SegmentCutter::FileFeeder final : public guest::FileSink {
- public:
-  FileFeeder(SegmentCutter& cutter, guest::FileSink& records) : cutter_(cutter), records_(records) {}
-
-  void begin(std::string_view relative_path, uint32_t mode) override { records_.begin(relative_path, mode); }
-  bool end_by_reference(const ContentId& id, bool is_sent) override { return records_.end_by_reference(id, is_sent); }
-  void contents(uint64_t offset, ByteView bytes) override {
-    records_.contents(offset, bytes);
-    cutter_.cut_if_large();
-  }
-  void end(uint64_t size) override { records_.end(size); }
-
- private:
-  SegmentCutter& cutter_;
-  guest::FileSink& records_;
-};
 
 SegmentCutter::SegmentCutter(WorkerId worker, Instant from, records::Recorder& recorder, Forwarder& forwarder,
                              GuestPool& guests, AgentLine& agent)
@@ -89,7 +72,7 @@ void SegmentCutter::cut() {
   cut_at_ = coarse_wall_time();
 }
 
-void SegmentCutter::finish(Instant end) {
+std::vector<WrittenPack> SegmentCutter::finish(Instant end, const std::filesystem::path& scratch) {
   const Doing doing(Task::kFinishing);
   while (entered_) {
     record_interval(end);
@@ -98,13 +81,18 @@ void SegmentCutter::finish(Instant end) {
   interval_ = std::max(interval_, interval_start(end));
   forwarder_.sample_all_ports(end);
   record_interval(end);
+  FileSaver files(scratch, worker_, [this](const records::FileStep& step) {
+    recorder_.file_step(step);
+    cut_if_large();
+  });
   for (uint32_t local = 0; local < guests_.size(); ++local) {
-    FileFeeder feeder(*this, recorder_.files(local));
-    guests_.guest(local).export_files(feeder);
+    files.save(local, guests_.guest(local));
   }
+  std::vector<WrittenPack> written = files.finish();
   date_sightings();
   interval_ = kNever;
   cut();
+  return written;
 }
 
 }  // namespace simclock::engine

@@ -34,11 +34,10 @@ class SegmentCutter {
   void cut_if_old();
   void cut();
   // Records what the guests left in their folders, and cuts the last segment.
-  void finish(Instant end);
+  // Returns the catalog and packs of the guests' files, which it puts in `scratch`.
+  std::vector<WrittenPack> finish(Instant end, const std::filesystem::path& scratch);
 
  private:
-  class FileFeeder;
-
   void record_interval(Instant end);
   void date_sightings();
 

@@ -350,56 +350,28 @@ std::optional<std::string> explain(const SavedRun& a, const SavedRun& b, const B
 }
 
 // A Shadow host's processes after the first print to files, such as curl.1001.stdout.
-class ProcessOutputs final : public guest::FileSink {
- public:
-  explicit ProcessOutputs(const SavedRun& run) {
-    replay_files(run.folder, run.manifest, run.guest_count(), [this](GuestId guest) -> guest::FileSink& {
-      file_.first = guest;
-      return *this;
-    });
-  }
-
-  void begin(std::string_view path, uint32_t /*mode*/) override {
-    static const RE2 kOfAProcess(R"([^/]*\.\d{4,}\.std(out|err))", RE2::Latin1);
-    file_.second = path;
-    is_wanted_ = RE2::FullMatch(file_.second, kOfAProcess);
-  }
-  bool end_by_reference(const ContentId& id, bool /*is_sent*/) override {
-    if (is_wanted_) {
-      ids[file_] = id;
-    }
-    return true;
-  }
-  void contents(uint64_t offset, ByteView bytes) override {
-    if (is_wanted_) {
-      summer_.add(offset, bytes);
-    }
-  }
-  void end(uint64_t size) override {
-    if (is_wanted_) {
-      ids[file_] = summer_.finish(size);
-    }
-  }
-
+std::map<std::pair<GuestId, std::string>, ContentId> outputs_of_processes(const SavedRun& run) {
+  static const RE2 kOfAProcess(R"([^/]*\.\d{4,}\.std(out|err))", RE2::Latin1);
   std::map<std::pair<GuestId, std::string>, ContentId> ids;
-
- private:
-  std::pair<GuestId, std::string> file_;
-  bool is_wanted_ = false;
-  ContentSummer summer_;
-};
+  replay_files(run.folder, run.manifest, run.guest_count(), [&](const LeftFile& file) {
+    if (RE2::FullMatch(file.path, kOfAProcess)) {
+      ids[{file.guest, file.path}] = file.id;
+    }
+  });
+  return ids;
+}
 
 std::optional<std::string> find_other_process_output(const SavedRun& a, const SavedRun& b) {
   if (!a.manifest.complete || !b.manifest.complete) {
     return std::nullopt;
   }
-  const ProcessOutputs in_a(a);
-  const ProcessOutputs in_b(b);
-  const auto [one, other] = std::ranges::mismatch(in_a.ids, in_b.ids);
-  if (one == in_a.ids.end() && other == in_b.ids.end()) {
+  const auto in_a = outputs_of_processes(a);
+  const auto in_b = outputs_of_processes(b);
+  const auto [one, other] = std::ranges::mismatch(in_a, in_b);
+  if (one == in_a.end() && other == in_b.end()) {
     return std::nullopt;
   }
-  const bool is_of_a = other == in_b.ids.end() || (one != in_a.ids.end() && one->first < other->first);
+  const bool is_of_a = other == in_b.end() || (one != in_a.end() && one->first < other->first);
   const auto& [guest, name] = (is_of_a ? one : other)->first;
   return fmt::format("The runs have the same packets, but differ in a process's output: guests/{}/files/{}\n",
                      a.name_of(guest), name);

@@ -107,7 +107,7 @@ void ItemCoder::write(const FileStep& step, ColumnWriters& columns) {
 }
 
 FileStep ItemCoder::read_file_step(size_t guests, ColumnReaders& columns) {
-  constexpr uint64_t kKinds = static_cast<uint64_t>(FileStep::Kind::kAsSent) + 1;
+  constexpr uint64_t kKinds = static_cast<uint64_t>(FileStep::Kind::kOnHosts) + 1;
   ColumnReader& in = columns[kFiles];
   return {.local = static_cast<uint32_t>(in.number_below(guests)),
           .kind = static_cast<FileStep::Kind>(in.number_below(kKinds)),

@@ -48,9 +48,10 @@ struct UsageSample {
   std::optional<uint8_t> disk;
 };
 
-// One call of a guest::FileSink.
+// A step in the list of what a guest left. Only releases up to 0.14.0 wrote kAsEarlier and kAsSent, or a regular file's
+// kContents.
 struct FileStep {
-  enum class Kind : uint8_t { kBegin, kContents, kEnd, kAsEarlier, kAsSent };
+  enum class Kind : uint8_t { kBegin, kContents, kEnd, kAsEarlier, kAsSent, kOnHosts };
   uint32_t local = 0;
   Kind kind = Kind::kBegin;
   uint64_t number = 0;  // The mode, the offset or the size.

@@ -9,17 +9,19 @@
 #include <algorithm>
 #include <array>
 
+#include "base/deferred_signals.h"
 #include "base/error.h"
+#include "base/parallel.h"
+#include "guest/guest.h"
 #include "records/format/damaged_records.h"
 
 namespace simclock::records {
 namespace {
 
-namespace fs = std::filesystem;
-
 // A change to one hard link changes them all, so copies that take no more than this together are real ones.
 constexpr uint64_t kMostCopiedBytes = 8 << 20;
 constexpr uint32_t kWriteBits = S_IWUSR | S_IWGRP | S_IWOTH;
+constexpr size_t kFillingThreads = 8;
 
 // These say that the entry is at fault, so that neither waiting nor making room would help.
 constexpr std::array kErrorsOfAnEntry{EFBIG, EINVAL,     ENAMETOOLONG, EILSEQ, EEXIST,
@@ -29,143 +31,155 @@ void set_size(const FileDescriptor& file, uint64_t size) {
   check_call(ftruncate(file.get(), static_cast<off_t>(size)), "cannot set the size of a guest's file");
 }
 
+// Returns why the work failed, if that concerns just one entry.
+std::optional<std::string> attempt(const std::function<void()>& work) {
+  DeferredSignals::throw_if_pending();
+  try {
+    work();
+    return std::nullopt;
+  } catch (const std::system_error& error) {
+    return std::ranges::count(kErrorsOfAnEntry, error.code().value()) > 0 ? error.code().message() : throw;
+  } catch (const std::runtime_error& loss) {
+    DeferredSignals::throw_if_pending();
+    return loss.what();
+  }
+}
+
 }  // namespace
 
-void FileUnpacker::use_root(const fs::path& root) { place_.root = root; }
-
-EntryAt FileUnpacker::locate(const Place& place) {
-  if (!cursor_ || cursor_->root().native() != place.root.native()) {
-    cursor_.emplace(place.root);
+EntryAt FileUnpacker::Cursor::locate(const Place& place) {
+  if (!in_ || in_->first != place.guest) {
+    in_.emplace(place.guest, root_of_(place.guest));
   }
-  return cursor_->locate(place.path);
+  return in_->second.locate(place.path);
 }
 
 // The owner must be able to read and remove the results, whatever the guest allowed.
-FileDescriptor FileUnpacker::create(const Place& place) {
+FileDescriptor FileUnpacker::Cursor::create(const Place& place) {
   return locate(place).open(O_WRONLY | O_CREAT | O_EXCL, (place.mode & ACCESSPERMS) | S_IRUSR);
 }
 
-void FileUnpacker::remove(const Place& place) {
+void FileUnpacker::Cursor::remove(const Place& place) {
   const EntryAt entry = locate(place);
   check_call(unlinkat(entry.folder, entry.name.c_str(), 0), "cannot remove " + entry.name);
 }
 
-void FileUnpacker::attempt(Place& place, const std::function<void()>& work) try {
-  if (!place.has_failed) {
-    work();
-  }
-} catch (const std::system_error& error) {
-  if (std::ranges::count(kErrorsOfAnEntry, error.code().value()) == 0) {
-    throw;
-  }
-  give_up(place, error.code().message());
-}
-
-void FileUnpacker::give_up(Place& place, std::string why) {
-  place.has_failed = true;
-  missing_.push_back({place.root, place.path, std::move(why)});
-  // Part of a file would pass for the whole.
-  if (std::exchange(file_, {})) {
-    remove(place);
-  }
-}
-
-void FileUnpacker::begin(std::string_view relative_path, uint32_t mode) {
-  place_.path = relative_path;
-  place_.mode = mode;
-  place_.has_failed = false;
-  link_target_.clear();
-  file_ = {};
-  attempt(place_, [&] {
-    if (S_ISDIR(mode)) {
-      const EntryAt entry = locate(place_);
-      check_call(mkdirat(entry.folder, entry.name.c_str(), (mode & ACCESSPERMS) | S_IRWXU),
-                 "cannot make " + entry.name);
-    } else if (S_ISREG(mode)) {
-      // Even one that becomes a copy takes its name now, so that nothing else can.
-      file_ = create(place_);
-    }
-  });
-}
-
-bool FileUnpacker::end_by_reference(const ContentId& id, bool is_sent) {
-  require(S_ISREG(place_.mode) && (places_.contains(id) || why_lost_.contains(id) || (is_sent && copy_sent_)),
-          "a file refers to contents that are not there");
-  attempt(place_, [&] {
-    if (!places_.contains(id) && !why_lost_.contains(id)) {
-      try {
-        copy_sent_(id, file_);
-      } catch (const std::system_error&) {
-        throw;
-      } catch (const std::runtime_error& loss) {
-        why_lost_[id] = loss.what();
+void FileUnpacker::add_contents(const LeftFile& file, uint64_t offset, ByteView bytes) {
+  if (!failure_) {
+    failure_ = attempt([&] {
+      if (!file_) {
+        file_ = cursor_.create({file.guest, file.path, file.mode});
       }
-    }
-    if (!places_.contains(id) && why_lost_.contains(id)) {
-      give_up(place_, why_lost_[id]);
-    } else {
-      places_[id].push_back(place_);
-    }
-  });
-  file_ = {};
-  return true;
-}
-
-void FileUnpacker::contents(uint64_t offset, ByteView bytes) {
-  if (S_ISLNK(place_.mode)) {
-    link_target_ += as_text(bytes);
-  } else if (S_ISREG(place_.mode)) {
-    summer_.add(offset, bytes);
-    attempt(place_, [&] {
       file_.seek(offset);
       file_.write_all(bytes);
     });
   }
 }
 
-void FileUnpacker::end(uint64_t size) {
-  const ContentId id = summer_.finish(size);
-  attempt(place_, [&] {
-    if (S_ISLNK(place_.mode)) {
-      const EntryAt entry = locate(place_);
-      check_call(symlinkat(link_target_.c_str(), entry.folder, entry.name.c_str()), "cannot make " + entry.name);
-    } else if (S_ISREG(place_.mode)) {
-      set_size(file_, places_.contains(id) ? 0 : size);
-      if (size > kLargestUnshared) {
-        places_[id].push_back(place_);
+void FileUnpacker::add(const LeftFile& file) {
+  const Place place{file.guest, file.path, file.mode};
+  if (file.contents == LeftFile::Contents::kAsEarlier && !large_.contains(file.id)) {
+    require(why_lost_.contains(file.id), "a file refers to contents that are not there");
+    failure_ = why_lost_.at(file.id);
+  }
+  if (!failure_) {
+    failure_ = attempt([&] {
+      const EntryAt entry = cursor_.locate(place);
+      if (S_ISDIR(file.mode)) {
+        check_call(mkdirat(entry.folder, entry.name.c_str(), (file.mode & ACCESSPERMS) | S_IRWXU),
+                   "cannot make " + entry.name);
+      } else if (S_ISLNK(file.mode)) {
+        check_call(symlinkat(file.link_target.c_str(), entry.folder, entry.name.c_str()), "cannot make " + entry.name);
+      } else if (S_ISREG(file.mode)) {
+        add_regular(file, place);
       }
+    });
+  }
+  const bool was_made = static_cast<bool>(std::exchange(file_, {}));
+  if (const auto why = std::exchange(failure_, std::nullopt)) {
+    missing_.push_back({file.guest, file.path, *why});
+    why_lost_[file.id] = *why;
+    // Part of a file would pass for the whole.
+    was_made ? cursor_.remove(place) : void();
+  }
+}
+
+void FileUnpacker::add_regular(const LeftFile& file, const Place& place) {
+  // Even one that is filled later takes its name now, so that nothing else can.
+  if (!file_) {
+    file_ = cursor_.create(place);
+  }
+  const bool is_filled = file.contents == LeftFile::Contents::kInRecords;
+  if (is_filled) {
+    set_size(file_, large_.contains(file.id) ? 0 : file.id.size);
+  }
+  if (file.id.size > guest::FileSink::kLargestUnshared || file.contents == LeftFile::Contents::kAsEarlier) {
+    large_.try_emplace(file.id, Equals{.is_filled = is_filled}).first->second.places.push_back(place);
+  } else if (!is_filled) {
+    copy_(file.id, file_);
+  }
+}
+
+void FileUnpacker::give_up(Cursor& cursor, const Place& place, const std::string& why) {
+  cursor.remove(place);
+  const std::scoped_lock lock(mutex_);
+  missing_.push_back({place.guest, place.path, why});
+}
+
+void FileUnpacker::fill(Cursor& cursor, const ContentId& id, const Equals& equals) {
+  const auto failure = attempt([&] {
+    if (!equals.is_filled) {
+      cursor.remove(equals.places.front());  // Its mode may not let it be opened for writing.
+      copy_(id, cursor.create(equals.places.front()));
     }
   });
-  if (place_.has_failed && S_ISREG(place_.mode)) {
-    why_lost_[id] = missing_.back().why;
+  if (failure) {
+    std::ranges::for_each(equals.places, [&](const Place& place) { give_up(cursor, place, *failure); });
+  } else if (equals.places.size() > 1) {
+    make_copies(cursor, id, equals.places);
   }
-  file_ = {};
 }
 
-void FileUnpacker::make_copies() {
-  for (auto& [id, places] : places_) {
-    if (places.size() > 1) {
-      make_copies(id, places);
+std::vector<FileUnpacker::Missing> FileUnpacker::finish() {
+  constexpr uint64_t kBytesInABatch = 8 << 20;
+  const auto order_of = [](const Place& place) { return std::tie(place.guest, place.path); };
+  // Neighbours in a guest's tree are neighbours on the hosts, so one thread takes several in turn.
+  std::vector<const decltype(large_)::value_type*> files;
+  std::ranges::transform(large_, std::back_inserter(files), [](const auto& each) { return &each; });
+  std::ranges::sort(files, {}, [&](const auto* each) { return order_of(each->second.places.front()); });
+  std::vector<size_t> ends{0};
+  for (uint64_t bytes = 0, count = 0; const auto* file : files) {
+    if (++count == files.size() || (bytes += file->first.size) >= kBytesInABatch) {
+      ends.push_back(count);
+      bytes = 0;
     }
   }
+  in_parallel(ends.size() - 1, kFillingThreads, [&](size_t batch, size_t) {
+    Cursor cursor(root_of_);
+    for (size_t index = ends[batch]; index < ends[batch + 1]; ++index) {
+      fill(cursor, files[index]->first, files[index]->second);
+    }
+  });
+  std::ranges::sort(missing_, {}, [](const Missing& each) { return std::tie(each.guest, each.path); });
+  return std::move(missing_);
 }
 
-void FileUnpacker::make_copies(const ContentId& id, std::vector<Place>& places) {
-  const FileDescriptor original = locate(places.front()).open(O_RDONLY);
+void FileUnpacker::make_copies(Cursor& cursor, const ContentId& id, const std::vector<Place>& places) const {
+  const FileDescriptor original = cursor.locate(places.front()).open(O_RDONLY);
   const bool may_link = id.size > kMostCopiedBytes / (places.size() - 1);
   std::map<uint32_t, const Place*> whole_by_mode{{places.front().mode, &places.front()}};
-  for (Place& place : std::span(places).subspan(1)) {
-    remove(place);
-    FileDescriptor copy = create(place);
+  for (const Place& place : std::span(places).subspan(1)) {
+    cursor.remove(place);
+    FileDescriptor copy = cursor.create(place);
     // Where the file system has them, clones share their blocks until one is changed.
     if (ioctl(copy.get(), FICLONE, original.get()) == 0) {
       continue;
     }
     if (const auto whole = whole_by_mode.find(place.mode); may_link && whole != whole_by_mode.end()) {
-      remove(place);
-      FolderCursor beside_whole(whole->second->root);
-      const EntryAt from = beside_whole.locate(whole->second->path);
-      const EntryAt to = locate(place);
+      cursor.remove(place);
+      Cursor beside_whole(root_of_);
+      const EntryAt from = beside_whole.locate(*whole->second);
+      const EntryAt to = cursor.locate(place);
       if (linkat(from.folder, from.name.c_str(), to.folder, to.name.c_str(), 0) == 0) {
         struct stat status {};
         const FileDescriptor linked = to.open(O_RDONLY);
@@ -173,7 +187,7 @@ void FileUnpacker::make_copies(const ContentId& id, std::vector<Place>& places) 
         check_call(fchmod(linked.get(), status.st_mode & ACCESSPERMS & ~kWriteBits), "cannot protect " + to.name);
         continue;
       }
-      copy = create(place);
+      copy = cursor.create(place);
     }
     for_each_data(original, id.size, [&](uint64_t offset, ByteView bytes) {
       copy.seek(offset);

@@ -1,22 +1,39 @@
 #pragma once
 
-// guests/NAME/files/: what each guest left in its working folder.
+// The list of what each guest left in its working folder.
 
 #include <filesystem>
 #include <functional>
 #include <memory>
 
-#include "guest/guest.h"
+#include "base/content_id.h"
 #include "records/store/block_index.h"
 #include "records/store/manifest.h"
 
 namespace simclock::records {
 
-// Plays the recorded files back, a guest at a time, from the tape whose share includes that guest's end.
-// `sink_for` is called before each file. Paths are relative, and lie inside a folder that came before them.
-// No path comes twice: a name that is taken, too long or no name at all gets an ending such as ~2.
+// A folder, a symbolic link or a regular file.
+struct LeftFile {
+  // Releases up to 0.14.0 put contents in the records, or referred to those of an earlier file or of the scenario's.
+  enum class Contents : uint8_t { kInRecords, kAsEarlier, kAsSent, kOnHosts };
+
+  GuestId guest = 0;
+  std::string path;
+  uint32_t mode = 0;  // As in stat.
+  ContentId id;
+  std::string link_target;
+  Contents contents = Contents::kInRecords;
+};
+
+using OnLeftFile = std::function<void(const LeftFile&)>;
+// For a regular file's contents that are in the records. They come before the file, whose id is not known yet.
+using OnRecordedContents = std::function<void(const LeftFile&, uint64_t offset, ByteView bytes)>;
+
+// Plays the list back, a guest at a time, from the tape whose share includes that guest's end. Paths are relative, and
+// lie inside a folder that came before them. No path comes twice: a name that is taken, too long or no name at all gets
+// an ending such as ~2.
 void replay_files(const std::filesystem::path& results, const RecordsManifest& manifest, size_t guests,
-                  const std::function<guest::FileSink&(GuestId)>& sink_for);
+                  const OnLeftFile& on_file, const OnRecordedContents& on_contents = {});
 
 // For each guest, a checksum of the files that one epoch recorded for it. It does not depend on the placement.
 std::vector<uint64_t> sum_files(const std::filesystem::path& results, const RecordsManifest& manifest, size_t guests,

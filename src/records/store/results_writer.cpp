@@ -14,8 +14,8 @@
 #include "base/folders.h"
 #include "base/on_exit.h"
 #include "base/serialize.h"
+#include "records/store/file_choice.h"
 #include "records/store/folder_tree.h"
-#include "records/store/guest_files.h"
 #include "records/store/guest_output.h"
 #include "records/store/known_fates.h"
 #include "records/store/run_description.h"
@@ -90,6 +90,7 @@ struct ResultsWriter::State final : RecordVisitor {
   State(const fs::path& results, const scenario::Scenario& scenario)
       : held(results),
         guests(guest_names(scenario)),
+        keeps(keeps_of(scenario)),
         deck(results, guests.size(), {.outputs = true}),
         outputs(results, guests),
         tally(guests.size()),
@@ -228,7 +229,7 @@ struct ResultsWriter::State final : RecordVisitor {
 
   // Whatever needs room on the disk takes it before anything shows, so that guests/ and the manifest move on together.
   // After a power loss the manifest names only records that are there.
-  void show(Instant saved_until, const CopySentFile* with_files = nullptr) {
+  void show(Instant saved_until, const CopyFile* with_files = nullptr) {
     if (failure) {
       std::rethrow_exception(failure);
     }
@@ -290,24 +291,20 @@ struct ResultsWriter::State final : RecordVisitor {
   }
 
   // Aside at first, so that a full disk leaves no guest with half its files, and takes none that it had.
-  void unpack_aside(const CopySentFile& copy_sent) {
+  void unpack_aside(const CopyFile& copy) {
     for_each_of_many(guests.size(), [this](GuestId guest) {
       remove_tree(aside(guest));
       anchored::create_directories(aside(guest));
     });
-    FileUnpacker unpacker(copy_sent);
-    replay_files(folder(), manifest, guests.size(), [&](GuestId guest) -> guest::FileSink& {
-      DeferredSignals::throw_if_pending();
-      unpacker.use_root(aside(guest));
-      return unpacker;
-    });
-    unpacker.make_copies();
+    FileUnpacker unpacker(std::bind_front(&State::aside, this), copy);
+    FileChoice(folder(), manifest, keeps)
+        .replay_copied(std::bind_front(&FileUnpacker::add, &unpacker),
+                       std::bind_front(&FileUnpacker::add_contents, &unpacker));
     missing_files.clear();
-    for (const FileUnpacker::Missing& missing : unpacker.missing()) {
+    for (const auto& [guest, path, why] : unpacker.finish()) {
       // One from an earlier time stays.
-      if (!has_entry(fs::path(missing.root).replace_extension(), missing.path)) {
-        missing_files.push_back(fmt::format("guests/{}/files/{} could not be written: {}",
-                                            missing.root.parent_path().filename().string(), missing.path, missing.why));
+      if (!has_entry(aside(guest).replace_extension(), path)) {
+        missing_files.push_back(fmt::format("guests/{}/files/{} could not be written: {}", guests[guest], path, why));
       }
     }
   }
@@ -334,6 +331,7 @@ struct ResultsWriter::State final : RecordVisitor {
 
   HeldFolder held;
   std::vector<std::string> guests;
+  std::vector<scenario::Keep> keeps;
   RecordsManifest manifest;
   std::map<TapeId, Tape> tapes;
   TapeDeck deck;
@@ -495,7 +493,7 @@ Instant ResultsWriter::publish(Instant saved_until) {
   return state_->shown_until;
 }
 
-void ResultsWriter::finish(Instant end, const CopySentFile& copy_sent) {
+void ResultsWriter::finish(Instant end, const CopyFile& copy) {
   const std::vector<Instant> covered_until = state_->covered_until(kNever);
   for (GuestId guest = 0; guest < state_->guests.size(); ++guest) {
     if (const Instant covered = covered_until[guest]; covered != kNever) {
@@ -504,7 +502,7 @@ void ResultsWriter::finish(Instant end, const CopySentFile& copy_sent) {
   }
   state_->final_end = std::min(state_->final_end, end);
   state_->manifest.complete = true;
-  state_->show(kNever, &copy_sent);
+  state_->show(kNever, &copy);
 }
 
 void ResultsWriter::note_failed_sync(std::exception_ptr failure) { state_->failure = std::move(failure); }

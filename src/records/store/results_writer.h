@@ -72,9 +72,9 @@ class ResultsWriter {
   // nor past the end of the run. The records that it rests on are on disk by then.
   Instant publish(Instant saved_until);
 
-  // The run reached its end, and every worker's last segment has been added. Shows the rest, with the guests' files.
-  // Throws DamagedRecords if segments are missing.
-  void finish(Instant end, const CopySentFile& copy_sent = {});
+  // The run reached its end, and every worker's last segment has been added. Shows the rest, with those of the guests'
+  // files that are chosen for the folder. Throws DamagedRecords if segments are missing.
+  void finish(Instant end, const CopyFile& copy = {});
 
   // After finish: a sentence for each of the guests' files that could not be had, or that the file system cannot hold.
   [[nodiscard]] const std::vector<std::string>& missing_files() const;

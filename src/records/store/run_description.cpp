@@ -149,6 +149,9 @@ Json to_json(const scenario::Guest& guest) {
   if (guest.unequal_uplink == guest.access) {
     json["has_upload"] = true;
   }
+  if (guest.keep) {
+    json["keep"] = *guest.keep;
+  }
   if (has_restart(guest)) {
     json["restarts"] = true;
   }
@@ -175,6 +178,9 @@ scenario::Guest guest_from(const Json& json, const Scenario& run) {
       .cpu = {.model = json.at("measured_cpu") ? scenario::Cpu::Model::kMeasured : scenario::Cpu::Model::kFree}};
   if (guest.unequal_uplink == guest.access && !json.value("has_upload", false)) {
     guest.unequal_uplink.reset();
+  }
+  if (json.contains("keep")) {
+    guest.keep = json.at("keep").get<std::vector<std::string>>();
   }
   for (const Json& event : json.at("events")) {
     using Kind = scenario::GuestEvent::Kind;

@@ -26,7 +26,7 @@ constexpr auto kGuestKeys = std::to_array<std::string_view>(
     {"count",  "at",     "access",  "run",      "expect",  "done",   "start",   "stop",       "stop_signal", "env",
      "files",  "tcp",    "disk",    "cpu",      "clock",   "host",   "user",    "isolate",    "kind",        "core_at",
      "memory", "sysctl", "members", "image",    "mounts",  "groups", "workdir", "entrypoint", "args",        "ready",
-     "after",  "delay",  "restart", "hostname", "aliases", "names",  "dns",     "address",    "container",   "disks"});
+     "after",  "delay",  "restart", "hostname", "aliases", "names",  "dns",     "address",    "container",   "disks", "keep"});
 
 int64_t count_of(const Field& group) { return group.integer_or("count", 1, 0, kMaxGuests); }
 
@@ -134,6 +134,30 @@ void read_hosting(const Field& field, Guest& guest) {
     }
     guest.core_at = kStart + core_at->as(parse_duration);
   }
+}
+
+Keep read_keep(const Field& guest) {
+  const auto field = guest.find("keep");
+  if (!field) {
+    return std::nullopt;
+  }
+  std::vector<std::string> patterns;
+  if (!field->is_list() && (field->text() == "all" || field->text() == "none")) {
+    patterns.assign(field->text() == "all" ? 1 : 0, "*");
+    return patterns;
+  }
+  for (const Field& item : field->items()) {
+    std::string pattern = item.text();
+    item.blame([&] { Budget::spend(sizeof pattern + pattern.size()); });
+    if (!field->is_list() && pattern.find_first_of("*?[./") == std::string::npos) {
+      item.fail(fmt::format("expected all, none or a list of patterns; for the file or folder, write [{}]", pattern));
+    }
+    if (pattern.empty() || pattern.starts_with('/') || ("/" + pattern + "/").find("/../") != std::string::npos) {
+      item.fail("a pattern names files inside the guest's working folder, such as \"*.log\" or data/wal");
+    }
+    patterns.push_back(std::move(pattern));
+  }
+  return patterns;
 }
 
 // Linux's wall clock cannot be earlier than its uptime, which is 100 s when a run starts, nor be set past 2232.
@@ -269,6 +293,7 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
       cues.read_guest(field, guest, programs, Random(seed, "delay " + guest.name));
       read_models(field, profiles, guest);
       read_hosting(field, guest);
+      guest.keep = read_keep(field);
       if (guest.kind == GuestKind::kVm) {
         read_vm_settings(field, epoch_seconds, guest);
       } else {

@@ -22,17 +22,9 @@ void in_worker(Call call) {
 
 // Returns whether the sink has no need of the contents.
 bool refer_to(const Contents& contents, guest::FileSink& sink) {
-  if (contents.size() <= guest::FileSink::kLargestUnshared) {
-    return false;
-  }
   const std::optional<ContentId> sent = contents.original() != nullptr ? contents.original()->sent_as() : std::nullopt;
-  ContentSummer summer;
-  if (!sent) {
-    contents.for_each_chunk([&](uint64_t offset, ByteView bytes) { summer.add(offset, bytes); });
-  }
-  const ContentId id = sent.value_or(summer.finish(contents.size()));
   const machine::Machine::WorkerScope scope;
-  return sink.end_by_reference(id, guest::was_sent(id));
+  return sent && sink.end_by_reference(*sent, guest::was_sent(*sent));
 }
 
 void export_node(const Node& node, const std::string& path, guest::FileSink& sink) {

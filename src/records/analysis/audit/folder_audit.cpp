@@ -19,8 +19,8 @@
 #include "records/analysis/kept_verdict.h"
 #include "records/analysis/summary.h"
 #include "records/analysis/text.h"
+#include "records/store/file_choice.h"
 #include "records/store/folder_tree.h"
-#include "records/store/guest_files.h"
 #include "records/store/guest_output.h"
 
 namespace simclock::records {
@@ -49,52 +49,34 @@ bool holds(const fs::path& path, const OutputDigest& recorded, bool may_be_longe
   return found.hash() == recorded.hash();
 }
 
-class FileChecker final : public guest::FileSink {
+class FileChecker {
  public:
-  explicit FileChecker(Findings& findings) : findings_(findings) {}
+  FileChecker(const SavedRun& run, Findings& findings) : run_(run), findings_(findings) {}
 
-  void use_root(const fs::path& root) {
-    if (!cursor_ || cursor_->root().native() != root.native()) {
-      cursor_.emplace(root);
+  void check(const LeftFile& file) {
+    if (!cursor_ || guest_ != file.guest) {
+      guest_ = file.guest;
+      cursor_.emplace(guest_folder(run_.folder, run_.name_of(guest_)) / "files");
+    }
+    if ((S_ISREG(file.mode) || S_ISDIR(file.mode) || S_ISLNK(file.mode)) && !is_as_recorded(*cursor_, file)) {
+      findings_.fail(Check::kGuestFolders,
+                     fmt::format("{}/{} is missing or changed", cursor_->root().string(), file.path));
     }
   }
-
-  void begin(std::string_view relative_path, uint32_t mode) override {
-    path_ = relative_path;
-    mode_ = mode;
-    link_target_.clear();
-  }
-
-  bool end_by_reference(const ContentId& id, bool /*is_sent*/) override {
-    if (cursor_ && (S_ISREG(mode_) || S_ISDIR(mode_) || S_ISLNK(mode_)) && !is_as_recorded(*cursor_, id)) {
-      findings_.fail(Check::kGuestFolders, fmt::format("{}/{} is missing or changed", cursor_->root().string(), path_));
-    }
-    return true;
-  }
-
-  void contents(uint64_t offset, ByteView bytes) override {
-    if (S_ISLNK(mode_)) {
-      link_target_ += as_text(bytes);
-    } else {
-      summer_.add(offset, bytes);
-    }
-  }
-
-  void end(uint64_t size) override { end_by_reference(summer_.finish(size), false); }
 
  private:
-  bool is_as_recorded(FolderCursor& cursor, const ContentId& id) try {
-    const EntryAt entry = cursor.locate(path_);
+  bool is_as_recorded(FolderCursor& cursor, const LeftFile& file) try {
+    const EntryAt entry = cursor.locate(file.path);
     if (fstatat(entry.folder, entry.name.c_str(), &status_, AT_SYMLINK_NOFOLLOW) != 0 ||
-        (status_.st_mode & S_IFMT) != (mode_ & S_IFMT)) {
+        (status_.st_mode & S_IFMT) != (file.mode & S_IFMT)) {
       return false;
     }
-    if (S_ISLNK(mode_)) {
+    if (S_ISLNK(file.mode)) {
       std::array<char, PATH_MAX> target;
       const ssize_t size = readlinkat(entry.folder, entry.name.c_str(), target.data(), target.size());
-      return size >= 0 && std::string_view(target.data(), size) == link_target_;
+      return size >= 0 && std::string_view(target.data(), size) == file.link_target;
     }
-    return S_ISDIR(mode_) || is_file_of(entry, id);
+    return S_ISDIR(file.mode) || is_file_of(entry, file.id);
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::not_a_directory) {
       throw;
@@ -115,14 +97,12 @@ class FileChecker final : public guest::FileSink {
     return found == id;
   }
 
+  const SavedRun& run_;
   Findings& findings_;
+  GuestId guest_ = 0;
   std::optional<FolderCursor> cursor_;
-  std::string path_;
-  uint32_t mode_ = 0;
   struct stat status_ {};
-  ContentSummer summer_;
   std::map<std::pair<dev_t, ino_t>, ContentId> linked_;
-  std::string link_target_;
 };
 
 void compare_totals(const Totals& claimed, const Totals& recorded, Findings& findings) {
@@ -245,11 +225,9 @@ void check_guest_folders(const SavedRun& run, const std::vector<GuestAudit>& gue
     findings.skip(Check::kGuestFolders, "some were copied before the records, while the run went on");
   }
   if (run.manifest.complete) {
-    FileChecker checker(findings);
-    replay_files(run.folder, run.manifest, guests.size(), [&](GuestId guest) -> guest::FileSink& {
-      checker.use_root(guest_folder(run.folder, run.name_of(guest)) / "files");
-      return checker;
-    });
+    FileChecker checker(run, findings);
+    FileChoice(run.folder, run.manifest, keeps_of(run.scenario))
+        .replay_copied(std::bind_front(&FileChecker::check, &checker));
   }
 }
 

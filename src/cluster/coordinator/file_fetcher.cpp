@@ -1,0 +1,208 @@
+#include "cluster/coordinator/file_fetcher.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/deferred_signals.h"
+#include "base/error.h"
+#include "base/on_exit.h"
+#include "base/parallel.h"
+#include "cluster/store/sent_store.h"
+#include "engine/files/catalog.h"
+
+namespace simclock::cluster {
+namespace {
+
+using engine::BlockRun;
+using Copy = HostFolders::Copy;
+
+constexpr uint32_t kBlocksInOneRead = 256;
+// So many are fetched in the order of the packs, and their sums then taken in the order of the file.
+constexpr uint64_t kBlocksInAPass = 1 << 18;
+constexpr size_t kCatalogsAtOnce = 16;
+
+class FileFetcher {
+ public:
+  FileFetcher(const AddressBook& address_book, const std::filesystem::path& results, const Hosts& hosts)
+      : folders_(address_book, results, hosts) {}
+
+  void copy(const ContentId& id, const FileDescriptor& into) {
+    std::call_once(has_read_catalogs_, &FileFetcher::read_catalogs, this);
+    Session session(*this);
+    const auto [first, end] = std::ranges::equal_range(entries_, id, {}, [](const Listed& each) { return each.entry.id; });
+    // An abandoned epoch's catalog may have it too.
+    const auto is_copied_by = [&](const Listed& listed) { return copy_listed(session, listed, into); };
+    const auto is_sent_from = [&](const Copy& source) { return copy_sent(session, source, id, into); };
+    if (std::none_of(first, end, is_copied_by) &&
+        std::ranges::none_of(folders_.copies_everywhere(sent_file_name(id), id.size), is_sent_from)) {
+      const Hosts silent = folders_.out_of_reach();
+      throw std::runtime_error(silent.empty() ? "no host has a sound copy"
+                                              : fmt::format("no host that answers has a sound copy, and {} did not",
+                                                            host_names(silent)));
+    }
+  }
+
+ private:
+  struct Listed {
+    engine::CatalogEntry entry;
+    const std::vector<Copy>* catalog = nullptr;
+  };
+
+  // Connections and memory, which a later call takes over.
+  struct Tools {
+    HostFolders::Reader reader;
+    Bytes room = Bytes(kBlocksInOneRead * kSummedBytes);
+  };
+  class Session {
+   public:
+    explicit Session(FileFetcher& fetcher) : fetcher_(fetcher) {
+      const std::scoped_lock lock(fetcher_.mutex_);
+      std::list<Tools>& idle = fetcher_.idle_;
+      idle.empty() ? void(tools_.push_back({HostFolders::Reader(fetcher_.folders_)}))
+                   : tools_.splice(tools_.end(), idle, idle.begin());
+    }
+    Session(const Session&) = delete;
+    ~Session() {
+      const std::scoped_lock lock(fetcher_.mutex_);
+      fetcher_.idle_.splice(fetcher_.idle_.begin(), tools_);
+    }
+
+    Tools* operator->() { return &tools_.front(); }
+
+    // Returns whether `use` found one of them sound.
+    bool use_any(const std::vector<Copy>& copies, const std::function<void(const engine::ReadRange&, uint64_t)>& use) {
+      HostFolders::Reader& reader = tools_.front().reader;
+      return std::ranges::any_of(copies, [&](const Copy& copy) {
+        try {
+          use([&](uint64_t offset, MutableByteView bytes) { return reader.read(copy, offset, bytes); }, copy.length);
+          return true;
+        } catch (const std::runtime_error&) {
+          reader.forget_what_was_read();
+          return false;
+        }
+      });
+    }
+
+   private:
+    FileFetcher& fetcher_;
+    std::list<Tools> tools_;
+  };
+
+  void read_catalogs() {
+    for (const auto& [name, copy] : folders_.list()) {
+      if (const auto pack = engine::pack_at(name)) {
+        packs_[*pack].push_back(copy);
+      } else if (name.starts_with(engine::kCatalogPrefix)) {
+        catalogs_[copy.name].push_back(copy);
+      }
+    }
+    std::vector<const std::vector<Copy>*> catalogs;
+    std::ranges::transform(catalogs_, std::back_inserter(catalogs), [](const auto& each) { return &each.second; });
+    in_parallel(catalogs.size(), kCatalogsAtOnce, [&](size_t item, size_t) {
+      Session(*this).use_any(*catalogs[item], [&](const engine::ReadRange& read, uint64_t length) {
+        const std::vector<engine::CatalogEntry> entries = engine::read_catalog(read, length);
+        const std::scoped_lock lock(mutex_);
+        std::ranges::transform(entries, std::back_inserter(entries_),
+                               [&](const engine::CatalogEntry& entry) { return Listed{entry, catalogs[item]}; });
+      });
+    });
+    std::ranges::sort(entries_, {}, [](const Listed& each) { return each.entry.id; });
+  }
+
+  // The copy's zeros are holes.
+  static void empty_out(const FileDescriptor& file, uint64_t size) {
+    // Linux takes a cut to 0 for the replacing of a file, and then writes it out as soon as it is closed.
+    if (lseek(file.get(), 0, SEEK_END) != 0) {
+      check_call(ftruncate(file.get(), 0), "cannot empty a guest's file");
+    }
+    check_call(ftruncate(file.get(), static_cast<off_t>(size)), "cannot set the size of a guest's file");
+  }
+
+  static void write_within(const FileDescriptor& file, uint64_t size, uint64_t offset, ByteView bytes) {
+    DeferredSignals::throw_if_pending();
+    file.seek(offset);
+    file.write_all(bytes.first(std::min(bytes.size(), size - std::min(size, offset))));
+  }
+
+  bool copy_listed(Session& session, const Listed& listed, const FileDescriptor& into) {
+    const ContentId& id = listed.entry.id;
+    std::vector<BlockRun> runs;
+    if (!session.use_any(*listed.catalog,
+                         [&](const engine::ReadRange& read, uint64_t) { runs = engine::read_runs(read, listed.entry); })) {
+      return false;
+    }
+    empty_out(into, id.size);
+    ContentSummer summer;
+    for (std::span<BlockRun> rest = runs; !rest.empty();) {
+      std::vector<std::pair<uint64_t, uint64_t>> sums;
+      for (const BlockRun& run : take_pass(rest)) {
+        const auto bytes = std::span(session->room).first(run.count * kSummedBytes);
+        const auto read_blocks = [&](const engine::ReadRange& read, uint64_t) {
+          records::require(read(uint64_t{run.first_slot} * kSummedBytes, bytes), "a pack is cut short");
+        };
+        if (!packs_.contains(run.pack) || !session.use_any(packs_.at(run.pack), read_blocks)) {
+          return false;
+        }
+        for (uint32_t block = 0; block < run.count; ++block) {
+          sums.emplace_back(run.first_block + block, block_sum(bytes.subspan(block * kSummedBytes, kSummedBytes)));
+        }
+        write_within(into, id.size, run.first_block * kSummedBytes, bytes);
+      }
+      std::ranges::sort(sums);
+      std::ranges::for_each(sums, [&](const auto& each) { summer.add_sum(each.first, each.second); });
+    }
+    return summer.finish(id.size) == id;
+  }
+
+  static std::vector<BlockRun> take_pass(std::span<BlockRun>& rest) {
+    std::vector<BlockRun> pass;
+    for (uint64_t blocks = 0; blocks < kBlocksInAPass && !rest.empty(); blocks += pass.back().count) {
+      BlockRun& run = rest.front();
+      const uint32_t count = std::min(run.count, kBlocksInOneRead);
+      pass.push_back({run.first_block, run.pack, run.first_slot, count});
+      run = {run.first_block + count, run.pack, run.first_slot + count, run.count - count};
+      rest = rest.subspan(run.count == 0 ? 1 : 0);
+    }
+    std::ranges::sort(pass, {}, [](const BlockRun& run) { return std::pair(run.pack, run.first_slot); });
+    return pass;
+  }
+
+  static bool copy_sent(Session& session, const Copy& source, const ContentId& id, const FileDescriptor& into) {
+    empty_out(into, id.size);
+    ContentSummer summer;
+    for (uint64_t offset = 0; offset < id.size; offset += session->room.size()) {
+      const auto bytes = std::span(session->room).first(std::min(session->room.size(), id.size - offset));
+      if (!session->reader.read(source, offset, bytes)) {
+        return false;
+      }
+      if (!is_all_zeros(bytes)) {
+        summer.add(offset, bytes);
+        write_within(into, id.size, offset, bytes);
+      }
+    }
+    return summer.finish(id.size) == id;
+  }
+
+  HostFolders folders_;
+  std::once_flag has_read_catalogs_;
+  std::map<engine::PackId, std::vector<Copy>> packs_;
+  std::map<std::string, std::vector<Copy>> catalogs_;
+  std::vector<Listed> entries_;  // By id.
+  std::mutex mutex_;
+  std::list<Tools> idle_;
+};
+
+}  // namespace
+
+records::CopyFile fetch_from(const AddressBook& address_book, const std::filesystem::path& results, const Hosts& hosts,
+                             const SentSources* sent) {
+  return [fetcher = std::make_shared<FileFetcher>(address_book, results, hosts), sent](const ContentId& id,
+                                                                                     const FileDescriptor& into) {
+    sent != nullptr && sent->has(id) ? sent->copy(id, into) : fetcher->copy(id, into);
+  };
+}
+
+}  // namespace simclock::cluster

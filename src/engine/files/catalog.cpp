@@ -1,0 +1,116 @@
+#include "engine/files/catalog.h"
+
+#include <fcntl.h>
+
+#include <array>
+
+#include "base/disk_reserve.h"
+#include "base/hash.h"
+
+namespace simclock::engine {
+namespace {
+
+constexpr size_t kCatalogBytesInOneWrite = 1 << 20;
+constexpr const char* kDamagedCatalog = "a catalog of files is damaged";
+
+struct CatalogTrailer {
+  static constexpr std::array<char, 8> kFormat{'S', 'C', 'C', 'A', 'T', 'L', 'G', '1'};
+
+  uint64_t entries = 0;
+  uint64_t checksum = 0;
+  std::array<char, 8> format = kFormat;
+};
+
+void read_checked(const ReadRange& read, uint64_t offset, MutableByteView bytes, uint64_t checksum) {
+  records::require(read(offset, bytes) && hash64(bytes) == checksum, kDamagedCatalog);
+}
+
+}  // namespace
+
+void CatalogWriter::add(uint64_t block, PackId pack, uint32_t slot) {
+  if (pack != run_.pack || block != run_.first_block + run_.count || slot != run_.first_slot + run_.count) {
+    end_run();
+    run_ = {block, pack, slot};
+  }
+  ++run_.count;
+}
+
+void CatalogWriter::end_run() {
+  if (run_.count == 0) {
+    return;
+  }
+  runs_.number(run_.first_block - std::exchange(next_block_, run_.first_block + run_.count));
+  const auto [numbered, is_new] = pack_numbers_.try_emplace(run_.pack, pack_numbers_.size());
+  runs_.number(numbered->second);
+  if (is_new) {
+    runs_.raw(bytes_of(run_.pack));
+  }
+  runs_.number(run_.first_slot);
+  runs_.number(run_.count);
+}
+
+void CatalogWriter::end_file(const ContentId& id) {
+  end_run();
+  const ByteView runs = runs_.view();
+  entries_[id] = {id, flushed_.length() + unwritten_.size(), runs.size(), hash64(runs)};
+  append(unwritten_, runs);
+  drop_file();
+  if (unwritten_.size() >= kCatalogBytesInOneWrite) {
+    flush();
+  }
+}
+
+void CatalogWriter::drop_file() {
+  run_ = {};
+  next_block_ = 0;
+  pack_numbers_.clear();
+  runs_.clear();
+}
+
+void CatalogWriter::flush() {
+  demand_room_for_records(path_.parent_path(), unwritten_.size());
+  FileDescriptor::open(path_, O_WRONLY | O_CREAT | O_APPEND).write_all(unwritten_);
+  flushed_.add(unwritten_);
+  unwritten_.clear();
+}
+
+WrittenPack CatalogWriter::finish() {
+  const size_t start = unwritten_.size();
+  for (const auto& [id, entry] : entries_) {
+    append(unwritten_, bytes_of(entry));
+  }
+  append(unwritten_, bytes_of(CatalogTrailer{entries_.size(), hash64(ByteView(unwritten_).subspan(start))}));
+  flush();
+  return {path_, flushed_.length(), flushed_.value()};
+}
+
+std::vector<CatalogEntry> read_catalog(const ReadRange& read, uint64_t length) {
+  CatalogTrailer trailer;
+  const uint64_t end = length - sizeof trailer;
+  records::require(length >= sizeof trailer && read(end, mutable_bytes_of(trailer)) &&
+                       trailer.format == CatalogTrailer::kFormat && trailer.entries <= end / sizeof(CatalogEntry),
+                   kDamagedCatalog);
+  std::vector<CatalogEntry> entries(trailer.entries);
+  const MutableByteView bytes(reinterpret_cast<uint8_t*>(entries.data()), std::span(entries).size_bytes());
+  read_checked(read, end - bytes.size(), bytes, trailer.checksum);
+  return entries;
+}
+
+std::vector<BlockRun> read_runs(const ReadRange& read, const CatalogEntry& entry) {
+  Bytes bytes(entry.length);
+  read_checked(read, entry.offset, bytes, entry.checksum);
+  std::vector<BlockRun> runs;
+  std::vector<PackId> packs;
+  uint64_t next_block = 0;
+  for (records::ColumnReader in(bytes); !in.at_end(); next_block = runs.back().first_block + runs.back().count) {
+    const uint64_t first_block = next_block + in.number();
+    const uint64_t pack = in.number_below(packs.size() + 1);
+    if (pack == packs.size()) {
+      packs.push_back(in.fixed<PackId>());
+    }
+    runs.push_back({first_block, packs[pack], static_cast<uint32_t>(in.number()), static_cast<uint32_t>(in.number())});
+  }
+  return runs;
+}
+
+}  // namespace simclock::engine
