@@ -22,6 +22,8 @@ void add_hosts_command(CLI::App& app);
 void add_agent_commands(CLI::App& app);
 // verify, trace, logs, report and diff.
 void add_record_commands(CLI::App& app);
+// files and discard.
+void add_file_commands(CLI::App& app);
 void add_profile_command(CLI::App& app);
 // events and shrink.
 void add_search_commands(CLI::App& app);

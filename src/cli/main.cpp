@@ -87,6 +87,7 @@ int run_command(int argc, char** argv) {
   add_status_command(app);
   add_hosts_command(app);
   add_record_commands(app);
+  add_file_commands(app);
   add_profile_command(app);
   add_search_commands(app);
   add_agent_commands(app);

@@ -116,7 +116,8 @@ std::optional<std::string> Judge::find_left_out_file(const scenario::Check& chec
   for (const auto& [guest, left] : *left_out_) {
     if (check.from.empty() || std::ranges::count(check.from, guest) > 0) {
       return fmt::format(
-          "its command would not find {0}'s file {1}{2}, which stayed on the hosts. Say with {0}'s `keep` which files the "
+          "its command would not find {0}'s file {1}{2}, which stayed on the hosts. Say with {0}'s `keep` which files "
+          "the "
           "command needs, or with the check's `from` whose",
           run_.name_of(guest), valid_utf8(left.largest.front().first),
           left.files > 1 ? fmt::format(" and {} more", left.files - 1) : "");

@@ -30,7 +30,8 @@ size_t threads_worth_using(const Obtain& request) {
   constexpr uint64_t kBytesWorthAConnection = 16 << 20;
   uint64_t bytes = 0;
   for (const Wanted& wanted : request.files) {
-    bytes += request.purpose == Obtain::Purpose::kNewCheckpoint || is_final_file(wanted.file.name) ? wanted.file.length : 0;
+    bytes +=
+        request.purpose == Obtain::Purpose::kNewCheckpoint || is_final_file(wanted.file.name) ? wanted.file.length : 0;
   }
   return std::min(bytes / kBytesWorthAConnection, cores_for_copying());
 }

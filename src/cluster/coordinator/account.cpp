@@ -235,7 +235,8 @@ void describe_left_out(Summary& summary, const scenario::Scenario& scenario, con
     files += left.files;
     bytes += left.bytes;
     for (const auto& [path, size] : left.largest) {
-      largest.emplace_back(size, fmt::format("{}'s {} ({})", scenario.guests.at(guest).name, valid_utf8(path), scenario::format_bytes(size)));
+      largest.emplace_back(size, fmt::format("{}'s {} ({})", scenario.guests.at(guest).name, valid_utf8(path),
+                                             scenario::format_bytes(size)));
     }
   }
   if (files == 0) {
@@ -248,11 +249,12 @@ void describe_left_out(Summary& summary, const scenario::Scenario& scenario, con
   if (files > names.size()) {
     names.push_back(fmt::format("and {} more", files - names.size()));
   }
-  add_warning(summary, fmt::format("only the smallest {} of the guests' files is copied into the results, so {} stayed on "
-                                   "the hosts{}: {}. `simclock files` lists and fetches such files, and a guest's `keep` "
-                                   "chooses which are copied",
-                                   scenario::format_bytes(records::kMostBytesCopiedByDefault), scenario::format_bytes(bytes),
-                                   summary.cluster_file.empty() ? ", in agents/" : "", fmt::join(names, ", ")));
+  add_warning(summary,
+              fmt::format("only the smallest {} GiB of the guests' files is copied into the results, so {} stayed on "
+                          "the hosts{}: {}. `simclock files` lists and fetches such files, and a guest's `keep` "
+                          "chooses which are copied",
+                          records::kMostBytesCopiedByDefault >> 30, scenario::format_bytes(bytes),
+                          summary.cluster_file.empty() ? ", in agents/" : "", fmt::join(names, ", ")));
 }
 
 std::vector<Usage::Guest> guest_usage(const Outcome& outcome, const scenario::Scenario& scenario) {

@@ -32,16 +32,17 @@ class FileFetcher {
   void copy(const ContentId& id, const FileDescriptor& into) {
     std::call_once(has_read_catalogs_, &FileFetcher::read_catalogs, this);
     Session session(*this);
-    const auto [first, end] = std::ranges::equal_range(entries_, id, {}, [](const Listed& each) { return each.entry.id; });
+    const auto [first, end] =
+        std::ranges::equal_range(entries_, id, {}, [](const Listed& each) { return each.entry.id; });
     // An abandoned epoch's catalog may have it too.
     const auto is_copied_by = [&](const Listed& listed) { return copy_listed(session, listed, into); };
     const auto is_sent_from = [&](const Copy& source) { return copy_sent(session, source, id, into); };
     if (std::none_of(first, end, is_copied_by) &&
         std::ranges::none_of(folders_.copies_everywhere(sent_file_name(id), id.size), is_sent_from)) {
       const Hosts silent = folders_.out_of_reach();
-      throw std::runtime_error(silent.empty() ? "no host has a sound copy"
-                                              : fmt::format("no host that answers has a sound copy, and {} did not",
-                                                            host_names(silent)));
+      throw std::runtime_error(
+          silent.empty() ? "no host has a sound copy"
+                         : fmt::format("no host that answers has a sound copy, and {} did not", host_names(silent)));
     }
   }
 
@@ -105,8 +106,9 @@ class FileFetcher {
       Session(*this).use_any(*catalogs[item], [&](const engine::ReadRange& read, uint64_t length) {
         const std::vector<engine::CatalogEntry> entries = engine::read_catalog(read, length);
         const std::scoped_lock lock(mutex_);
-        std::ranges::transform(entries, std::back_inserter(entries_),
-                               [&](const engine::CatalogEntry& entry) { return Listed{entry, catalogs[item]}; });
+        std::ranges::transform(entries, std::back_inserter(entries_), [&](const engine::CatalogEntry& entry) {
+          return Listed{entry, catalogs[item]};
+        });
       });
     });
     std::ranges::sort(entries_, {}, [](const Listed& each) { return each.entry.id; });
@@ -130,8 +132,9 @@ class FileFetcher {
   bool copy_listed(Session& session, const Listed& listed, const FileDescriptor& into) {
     const ContentId& id = listed.entry.id;
     std::vector<BlockRun> runs;
-    if (!session.use_any(*listed.catalog,
-                         [&](const engine::ReadRange& read, uint64_t) { runs = engine::read_runs(read, listed.entry); })) {
+    if (!session.use_any(*listed.catalog, [&](const engine::ReadRange& read, uint64_t) {
+          runs = engine::read_runs(read, listed.entry);
+        })) {
       return false;
     }
     empty_out(into, id.size);
@@ -200,7 +203,7 @@ class FileFetcher {
 records::CopyFile fetch_from(const AddressBook& address_book, const std::filesystem::path& results, const Hosts& hosts,
                              const SentSources* sent) {
   return [fetcher = std::make_shared<FileFetcher>(address_book, results, hosts), sent](const ContentId& id,
-                                                                                     const FileDescriptor& into) {
+                                                                                       const FileDescriptor& into) {
     sent != nullptr && sent->has(id) ? sent->copy(id, into) : fetcher->copy(id, into);
   };
 }

@@ -101,9 +101,8 @@ bool HostFolders::Reader::read_local(const Copy& copy, uint64_t offset, MutableB
 
 bool HostFolders::Reader::read_remote(const Copy& copy, uint64_t offset, MutableByteView bytes) {
   const auto ask = [&](MutableByteView room) {
-    return remote_.read(
-        copy.host, {copy.name, offset, room.size()},
-        [to = room.data()](ByteView chunk) mutable { to = copy_bytes(chunk, to); }, {});
+    return remote_.read(copy.host, {copy.name, offset, room.size()},
+                        [to = room.data()](ByteView chunk) mutable { to = copy_bytes(chunk, to); }, {});
   };
   if (bytes.size() >= kBytesReadAhead) {
     return ask(bytes);

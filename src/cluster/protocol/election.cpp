@@ -7,7 +7,8 @@
 namespace simclock::cluster {
 
 Obstacle Obstacle::of_lost_file(const std::string& name) {
-  return {name.starts_with(kLogsFolder) || is_final_file(name) ? Kind::kLostLog : Kind::kLostPiece, describe_lost_file(name)};
+  return {name.starts_with(kLogsFolder) || is_final_file(name) ? Kind::kLostLog : Kind::kLostPiece,
+          describe_lost_file(name)};
 }
 
 void Election::on_promised(HostId host, const Promised& promise) {

@@ -106,7 +106,8 @@ SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_s
                    hosts, packets, lateness_ns, tcp, messages_between_hosts, saved_until_ns, copies,
                    machines_with_copies, recoveries, warnings, rechecked, metrics, events, corrupted, missed_events,
                    events_after_end, ended, duration_ns, checkpoint_ns, epoch, build, cluster_file, detached,
-                   coordinator, verdict, checks, holds_state, state_folder, cluster_file_is_hint, cause, study_mark)
+                   coordinator, verdict, checks, holds_state, state_folder, cluster_file_is_hint, cause, study_mark,
+                   discarded)
 SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid, rack, added)
 SIMCLOCK_JSON_KEYS(WallTimeUse, by_cause, by_guest)
 SIMCLOCK_JSON_KEYS(HostTime, workers, busy, cores)
@@ -162,6 +163,9 @@ std::string to_json_text(const Document& document, int indent) {
     }
     if (document.study_mark.empty()) {
       json.erase("study_mark");
+    }
+    if (!document.discarded) {
+      json.erase("discarded");
     }
     if (!document.holds_state) {
       json.erase("holds_state");

@@ -89,6 +89,7 @@ struct Summary {
   bool ended = false;             // The experiment reached its end, so there is nothing to resume.
   std::string state_folder;       // Where --save wants the state, until it is there. Else left out.
   bool holds_state = false;       // It has stopped where --until said, for other runs to go on from. Else left out.
+  bool discarded = false;         // The user has removed what it left on its hosts. Else left out.
   int64_t duration_ns = 0;
   int64_t checkpoint_ns = 0;
   uint32_t epoch = 0;

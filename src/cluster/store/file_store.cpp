@@ -268,7 +268,9 @@ void FileStore::begin_epoch(Epoch epoch) {
   const bool returns = std::exchange(growing_, prefix) == prefix;
   std::erase_if(copies_, [&](const std::string& name) { return returns || !name.starts_with(growing_); });
   // The epoch before may have ended since a worker met rot in one of them, which changes no stamp.
-  std::erase_if(checked_, [](const auto& file) { return file.first.starts_with(kCheckpointsFolder) || is_final_file(file.first); });
+  std::erase_if(checked_, [](const auto& file) {
+    return file.first.starts_with(kCheckpointsFolder) || is_final_file(file.first);
+  });
 }
 
 bool FileStore::is_growing(const std::string& name) {

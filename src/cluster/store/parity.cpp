@@ -179,15 +179,14 @@ bool is_piece(const std::string& name) { return fs::path(name).parent_path().par
 
 bool may_have_parity(const std::string& name) {
   const fs::path folder = fs::path(name).parent_path();
-  return name == kSetupFile || folder == kLogsFolder || folder == kSentFolder || is_piece(name) ||
- is_final_file(name);
+  return name == kSetupFile || folder == kLogsFolder || folder == kSentFolder || is_piece(name) || is_final_file(name);
 }
 
 std::string parity_name(const std::string& name) {
   const fs::path path(name);
   return kParityFolder / (name.starts_with(kCheckpointsFolder) || is_final_file(name) ? path
-                          : path.parent_path() == kSentFolder  ? kParityOfSentFolder / path.filename()
-                                                               : path.stem());
+                          : path.parent_path() == kSentFolder ? kParityOfSentFolder / path.filename()
+                                                              : path.stem());
 }
 
 ParityWriter::ParityWriter(const fs::path& run_folder, const std::string& parity)

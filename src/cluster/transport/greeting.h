@@ -95,7 +95,8 @@ struct BookedByOthers {
 struct Greeting {
   uint32_t wire_version = kWireVersion;
   std::string run;
-  std::variant<Inquiry, PeerCall, FileCall, BookingCall, CopyCheck, CaretakerCall, HostRequest, Ballot, FolderCall> purpose;
+  std::variant<Inquiry, PeerCall, FileCall, BookingCall, CopyCheck, CaretakerCall, HostRequest, Ballot, FolderCall>
+      purpose;
   Duration patience = 5s;  // The caller gives up on an agent that sends nothing for this long.
   bool asks_who = false;   // The first answer is then JoinedAs.
   SIMCLOCK_FIELDS(wire_version, run, purpose, patience, asks_who)

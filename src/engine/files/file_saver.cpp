@@ -92,7 +92,9 @@ void FileSaver::end(uint64_t size) try {
   failure_ = std::current_exception();
 }
 
-PackId FileSaver::id_of(uint32_t pack) const { return hash64(as_view(folder_.native()), uint64_t{worker_} << 32 | pack); }
+PackId FileSaver::id_of(uint32_t pack) const {
+  return hash64(as_view(folder_.native()), uint64_t{worker_} << 32 | pack);
+}
 
 void FileSaver::add_block(uint64_t number, ByteView block) {
   const uint64_t sum = block_sum(block);
@@ -105,8 +107,8 @@ void FileSaver::add_block(uint64_t number, ByteView block) {
   if (found == places_.end() || found->second.check != check) {
     const uint64_t bytes = flushed_.length() + unwritten_.size();
     found = places_
-                .insert_or_assign(
-                    sum, Place{check, static_cast<uint32_t>(packs_.size()), static_cast<uint32_t>(bytes / kSummedBytes)})
+                .insert_or_assign(sum, Place{check, static_cast<uint32_t>(packs_.size()),
+                                             static_cast<uint32_t>(bytes / kSummedBytes)})
                 .first;
     append(unwritten_, block);
     if (bytes + kSummedBytes == kBytesInAFinalPack) {

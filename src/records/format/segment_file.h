@@ -30,7 +30,7 @@ inline constexpr uint32_t kVersionWithHeldPackets = 8;
 inline constexpr uint32_t kVersionWithTimedDrops = 9;
 // A guest with several disks has a sample of usage for each.
 inline constexpr uint32_t kVersionWithDisks = 10;
-// A port's sample has its longest wait.
+// A port's sample has its longest wait, and the contents of guests' files stay on the hosts.
 inline constexpr uint32_t kVersionWithPeakWaits = 11;
 inline constexpr uint32_t kSegmentVersion = kVersionWithPeakWaits;
 

@@ -102,7 +102,8 @@ void FileChoice::replay_some(const std::function<bool(const LeftFile&, Chosen)>&
   const auto give_folders_of = [&](const LeftFile& file) {
     std::vector<std::pair<size_t, uint32_t>> folders;  // From the innermost. Those around a given one are given.
     for (size_t end = file.path.rfind('/'); end != std::string::npos; end = file.path.rfind('/', end - 1)) {
-      const auto withheld = withheld_modes.extract(key_of_folder(file.guest, std::string_view(file.path).substr(0, end)));
+      const auto withheld =
+          withheld_modes.extract(key_of_folder(file.guest, std::string_view(file.path).substr(0, end)));
       if (!withheld) {
         break;
       }

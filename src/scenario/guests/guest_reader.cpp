@@ -23,10 +23,11 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr auto kGuestKeys = std::to_array<std::string_view>(
-    {"count",  "at",     "access",  "run",      "expect",  "done",   "start",   "stop",       "stop_signal", "env",
-     "files",  "tcp",    "disk",    "cpu",      "clock",   "host",   "user",    "isolate",    "kind",        "core_at",
-     "memory", "sysctl", "members", "image",    "mounts",  "groups", "workdir", "entrypoint", "args",        "ready",
-     "after",  "delay",  "restart", "hostname", "aliases", "names",  "dns",     "address",    "container",   "disks", "keep"});
+    {"count",      "at",      "access",    "run",    "expect",  "done",    "start",    "stop",    "stop_signal",
+     "env",        "files",   "tcp",       "disk",   "cpu",     "clock",   "host",     "user",    "isolate",
+     "kind",       "core_at", "memory",    "sysctl", "members", "image",   "mounts",   "groups",  "workdir",
+     "entrypoint", "args",    "ready",     "after",  "delay",   "restart", "hostname", "aliases", "names",
+     "dns",        "address", "container", "disks",  "keep"});
 
 int64_t count_of(const Field& group) { return group.integer_or("count", 1, 0, kMaxGuests); }
 

@@ -76,10 +76,11 @@ void play(const Story& story, const std::vector<GuestId>& guests, Instant from, 
 void export_files(const Story& story, const std::vector<GuestId>& guests, Recorder& recorder) {
   for (const StoryFile& file : story.files) {
     if (const auto found = std::ranges::find(guests, file.guest); found != guests.end()) {
-      guest::FileSink& sink = recorder.files(found - guests.begin());
-      sink.begin(file.path, file.mode);
-      sink.contents(0, as_view(file.contents));
-      sink.end(file.contents.size());
+      // As releases up to 0.14.0 recorded them.
+      const uint32_t local = found - guests.begin();
+      recorder.file_step({local, FileStep::Kind::kBegin, file.mode, as_view(file.path)});
+      recorder.file_step({local, FileStep::Kind::kContents, 0, as_view(file.contents)});
+      recorder.file_step({local, FileStep::Kind::kEnd, file.contents.size()});
     }
   }
 }

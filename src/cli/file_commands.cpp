@@ -1,0 +1,304 @@
+// The commands for what a run has left on its hosts.
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <boost/algorithm/string.hpp>
+#include <iostream>
+
+#include "base/deferred_signals.h"
+#include "base/error.h"
+#include "base/folder_lock.h"
+#include "base/on_exit.h"
+#include "cli/commands.h"
+#include "cli/results_links.h"
+#include "cluster/coordinator/leftovers.h"
+#include "cluster/results/results_folder.h"
+#include "records/analysis/saved_run.h"
+#include "records/analysis/text.h"
+#include "records/store/file_choice.h"
+#include "scenario/units.h"
+#include "study/study.h"
+
+namespace simclock::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using records::Chosen;
+using records::LeftFile;
+
+struct FilesOptions {
+  fs::path results;
+  std::string guest;
+  std::string path;
+  fs::path out;
+  fs::path cluster_file;
+  bool all = false;
+};
+
+std::string count_of_files(uint64_t files, uint64_t bytes) {
+  return fmt::format("{} file{} ({})", files, files == 1 ? "" : "s", scenario::format_bytes(bytes));
+}
+
+// The files that a command line is about.
+class NamedFiles {
+ public:
+  explicit NamedFiles(const FilesOptions& options)
+      : options_(options),
+        run_(open_ended_run(options.results)),
+        guests_(run_.select_guests(options.guest.empty() ? std::vector<std::string>{} : std::vector{options.guest})),
+        choice_(run_.folder, run_.manifest, records::keeps_of(run_.scenario)) {}
+
+  void list() const {
+    bool has_found = false;
+    choice_.replay([&](const LeftFile& file, Chosen chosen) {
+      has_found |= includes(file, chosen);
+      if (includes(file, chosen) && !S_ISDIR(file.mode)) {
+        std::string path = (place_of(file.guest) / file.path).string();
+        boost::replace_all(path, "\n", "\\n");
+        fmt::print("{:>14} {}\n", file.id.size, isatty(STDOUT_FILENO) != 0 ? records::harmless(path) : path);
+      }
+    });
+    require_found(has_found);
+  }
+
+  void fetch() const {
+    std::set<GuestId> guests;
+    uint64_t files = 0;
+    uint64_t bytes = 0;
+    choice_.replay([&](const LeftFile& file, Chosen chosen) {
+      if (includes(file, chosen)) {
+        guests.insert(file.guest);
+        files += S_ISDIR(file.mode) ? 0 : 1;
+        bytes += file.id.size;
+      }
+    });
+    require_found(!guests.empty());
+    const std::vector<records::FileUnpacker::Missing> missing = unpack(guests);
+    for (const auto& [guest, path, why] : missing) {
+      fmt::print(stderr, "simclock: {}\n",
+                 records::harmless(fmt::format("{}'s {} could not be fetched: {}", run_.name_of(guest), path, why)));
+    }
+    if (!missing.empty()) {
+      throw CommandFailed{};
+    }
+    fmt::print("Fetched {} into {}\n", count_of_files(files, bytes), options_.out.string());
+  }
+
+ private:
+  static records::SavedRun open_ended_run(const fs::path& results) {
+    if (study::Study::read(results)) {
+      throw InputError(fmt::format("{} holds a study; name the folder of one of its runs", results.string()));
+    }
+    records::SavedRun run(results);
+    if (!run.manifest.complete) {
+      throw InputError(
+          fmt::format("guests' files are saved when a run ends, and {} does not reach the end", results.string()));
+    }
+    return run;
+  }
+
+  [[nodiscard]] bool includes(const LeftFile& file, Chosen chosen) const {
+    if (!guests_.empty() && !guests_[file.guest]) {
+      return false;
+    }
+    // A name may have what looks like a wildcard.
+    return options_.path.empty() ? options_.all || chosen != Chosen::kCopied
+                                 : file.path == options_.path || records::matches_path(options_.path, file.path);
+  }
+
+  void require_found(bool has_found) const {
+    if (!has_found && !options_.path.empty()) {
+      throw InputError(fmt::format("{} has left no {}; `simclock files {} {} --all` lists what there is",
+                                   options_.guest, options_.path, options_.results.string(), options_.guest));
+    }
+  }
+
+  // Several guests' files are kept apart.
+  [[nodiscard]] fs::path place_of(GuestId guest) const {
+    return run_.name_of(guest) == options_.guest ? "" : run_.name_of(guest);
+  }
+
+  // Aside at first, so that no part of a file ever has its name.
+  [[nodiscard]] std::vector<records::FileUnpacker::Missing> unpack(const std::set<GuestId>& guests) const {
+    const cluster::Summary summary = cluster::ResultsFolder(run_.folder).summary().value_or(cluster::Summary{});
+    if (summary.discarded && !guests.empty()) {
+      throw std::runtime_error("`simclock discard` has removed the run's files from its hosts");
+    }
+    records::CopyFile copy = cluster::fetch_from_hosts_of(options_.results, summary, options_.cluster_file);
+    const DeferredSignals until_tidy;
+    const fs::path aside = make_aside();
+    const OnExit tidy([&] {
+      try {
+        records::remove_tree(aside);
+      } catch (const std::runtime_error&) {
+        return;  // It only takes up room.
+      }
+    });
+    std::ranges::for_each(guests, [&](GuestId guest) { fs::create_directories(aside / place_of(guest)); });
+    records::FileUnpacker unpacker([&](GuestId guest) { return aside / place_of(guest); }, std::move(copy));
+    const auto add_contents = [&](const LeftFile& file, uint64_t offset, ByteView bytes) {
+      includes(file, Chosen::kCopied) ? unpacker.add_contents(file, offset, bytes) : void();
+    };
+    choice_.replay_some(std::bind_front(&NamedFiles::includes, this),
+                        std::bind_front(&records::FileUnpacker::add, &unpacker), add_contents);
+    std::vector<records::FileUnpacker::Missing> missing = unpacker.finish();
+    records::sync_trees({aside});
+    records::merge_tree(aside, options_.out);
+    return missing;
+  }
+
+  // Guests may leave secrets, so a new folder is as private as guests/ is.
+  [[nodiscard]] fs::path make_aside() const try {
+    if (fs::create_directories(options_.out)) {
+      fs::permissions(options_.out, fs::perms::owner_all);
+    }
+    std::string aside = options_.out / ".simclock-fetching-XXXXXX";
+    if (mkdtemp(aside.data()) == nullptr) {
+      throw_errno("mkdtemp");
+    }
+    return aside;
+  } catch (const std::system_error& error) {
+    throw InputError(fmt::format("cannot write to {}: {}", options_.out.string(), error.code().message()));
+  }
+
+  const FilesOptions& options_;
+  records::SavedRun run_;
+  std::vector<bool> guests_;
+  records::FileChoice choice_;
+};
+
+void add_files(CLI::App& app) {
+  const auto options = std::make_shared<FilesOptions>();
+  CLI::App& command = *app.add_subcommand("files", "List or fetch the guests' files that stayed on the hosts");
+  command.add_option("DIR", options->results, "The run's results folder")->required();
+  command.add_option("GUEST", options->guest, "A guest or a group. Wildcards work");
+  command.add_option("PATH", options->path, "Only this file or folder, even if DIR has it too. Wildcards work");
+  command.add_option("--out", options->out, "Fetch them into this folder, rather than list them")->type_name("FOLDER");
+  command.add_flag("--all", options->all, "Include the files that were copied into DIR");
+  command.add_option("--cluster", options->cluster_file, "The run's hosts, if not those that DIR names")
+      ->type_name("FILE");
+  command.callback([options] { options->out.empty() ? NamedFiles(*options).list() : NamedFiles(*options).fetch(); });
+}
+
+struct DiscardOptions {
+  fs::path results;
+  fs::path cluster_file;
+  std::string run;
+  // It gains a way for scripts. It is off because what is removed is gone for good. There is no gain to measure. See
+  // journal/decisions/records/files-stay-on-hosts.md.
+  bool yes = false;
+};
+
+// By their folders.
+std::map<fs::path, cluster::Summary> runs_to_discard(const DiscardOptions& options) {
+  std::map<fs::path, cluster::Summary> runs;
+  if (study::Study::read(options.results)) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(options.results)) {
+      const auto summary =
+          entry.is_directory() && !entry.is_symlink() ? cluster::ResultsFolder(entry).summary() : std::nullopt;
+      if (summary && (options.run.empty() || summary->run == options.run)) {
+        runs[entry] = *summary;
+      }
+    }
+    return runs;
+  }
+  const auto summary = cluster::ResultsFolder(options.results).summary();
+  if (!summary && (options.run.empty() || options.cluster_file.empty())) {
+    throw InputError(fmt::format("{} holds no run: it has no summary.json. With --cluster and --run, none is needed",
+                                 options.results.string()));
+  }
+  if (summary && !options.run.empty() && summary->run != options.run) {
+    throw InputError(fmt::format("{} holds another run, {}", options.results.string(), summary->run));
+  }
+  return {{options.results, summary.value_or(cluster::Summary{.run = options.run})}};
+}
+
+std::string describe_loss(const fs::path& results, const cluster::Summary& summary) {
+  if (summary.holds_state) {
+    return "its saved state";
+  }
+  if (!summary.ended) {
+    return "whatever it has saved but not gathered, and all that `resume` needs";
+  }
+  uint64_t files = 0;
+  uint64_t bytes = 0;
+  try {
+    const records::SavedRun run(results);
+    records::FileChoice(run.folder, run.manifest, records::keeps_of(run.scenario))
+        .replay([&](const LeftFile& file, Chosen chosen) {
+          if (chosen != Chosen::kCopied && S_ISREG(file.mode)) {
+            ++files;
+            bytes += file.id.size;
+          }
+        });
+  } catch (const std::runtime_error& error) {
+    return fmt::format("its only sound records, since {}", error.what());
+  }
+  const std::string spare = "the copies from which `collect` mends its folder";
+  return files == 0 && summary.status == "completed" ? spare
+         : files == 0
+             ? spare + " or completes it"
+             : fmt::format("{} of its guests, which only the hosts have; and {}", count_of_files(files, bytes), spare);
+}
+
+bool is_confirmed() {
+  std::fflush(stdout);
+  fmt::print(stderr, "Discard it for good? [y/N] ");
+  std::string answer;
+  if (!std::getline(std::cin, answer)) {
+    fmt::print(stderr, "\n");
+  }
+  boost::to_lower(answer = boost::trim_copy(answer));
+  return answer == "y" || answer == "yes";
+}
+
+void discard(const DiscardOptions& options) {
+  const std::map<fs::path, cluster::Summary> runs = runs_to_discard(options);
+  for (const auto& [results, summary] : runs) {
+    refuse_links(results);
+    if (is_locked(results)) {
+      throw InputError(fmt::format("another command is at work in {}", results.string()));
+    }
+    fmt::print("Run {} in {} would lose {}.\n", summary.run, results.string(),
+               records::harmless(describe_loss(results, summary)));
+  }
+  if (!options.yes && !is_confirmed()) {
+    throw std::runtime_error("nothing was discarded; --yes answers the question in advance");
+  }
+  bool is_all_gone = true;
+  for (const auto& [results, summary] : runs) {
+    try {
+      cluster::discard_run(results, summary, options.cluster_file);
+      fmt::print("Discarded what run {} left on its hosts.\n", summary.run);
+    } catch (const std::runtime_error& error) {
+      runs.size() > 1 ? fmt::print(stderr, "simclock: {}\n", records::harmless(error.what())) : throw;
+      is_all_gone = false;
+    }
+  }
+  if (!is_all_gone) {
+    throw CommandFailed{};
+  }
+}
+
+void add_discard(CLI::App& app) {
+  const auto options = std::make_shared<DiscardOptions>();
+  CLI::App& command = *app.add_subcommand("discard", "Remove all that a run or study has left on its hosts");
+  command.add_option("DIR", options->results, "The results folder, which stays")->required();
+  command.add_flag("--yes", options->yes, "Do not ask first");
+  command.add_option("--cluster", options->cluster_file, "The run's hosts, if not those that DIR names")
+      ->type_name("FILE");
+  command.add_option("--run", options->run, "The run's id. With --cluster, DIR need not exist")->type_name("ID");
+  command.callback([options] { discard(*options); });
+}
+
+}  // namespace
+
+void add_file_commands(CLI::App& app) {
+  add_files(app);
+  add_discard(app);
+}
+
+}  // namespace simclock::cli
