@@ -1,0 +1,245 @@
+"""Guests' files are saved on the hosts. `keep` and a limit choose those for the folder, and `files` fetches the rest."""
+
+import json
+import os
+import shutil
+import subprocess
+from random import Random
+
+import pytest
+
+from support.harness import SIMCLOCK, live_glob, wait_for
+from support.local_cluster import start_cluster
+
+MIB = 1 << 20
+# Each file is mostly a hole, and has its guest's name and its own at its end.
+WRITER = """
+import os, sys
+for word in sys.argv[1:]:
+    path, size = word.split("=")
+    os.makedirs(os.path.dirname(path) or ".", exist_ok=True)
+    mark = (os.uname().nodename + path).encode()
+    with open(path, "wb") as file:
+        file.seek(int(size) - len(mark))
+        file.write(mark)
+"""
+RANDOM_WRITER = "import os, random; open('data', 'wb').write(random.Random(os.uname().nodename).randbytes({}))"
+
+
+def writing(sizes, **keys):
+    return {"run": [{"command": ["python3", "-c", WRITER, *(f"{path}={size}" for path, size in sizes.items())]}], **keys}
+
+
+def random_writers(size, count=1, **keys):
+    command = ["python3", "-c", RANDOM_WRITER.format(size)]
+    return {"duration": "60s", "guests": {"db": {"count": count, "run": [{"command": command}], **keys}}}
+
+
+def random_data(guest, size):
+    return Random(guest).randbytes(size)
+
+
+def names_in(folder):
+    return sorted(str(path.relative_to(folder)) for path in folder.rglob("*") if not path.is_dir())
+
+
+def assert_is_written(file, guest, path, size):
+    mark = (guest + path).encode()
+    assert file.stat().st_size == size
+    assert file.stat().st_blocks < 1000
+    with file.open("rb") as opened:
+        opened.seek(size - len(mark) - 1)
+        assert opened.read() == b"\0" + mark
+
+
+def listed(simclock, run, *words):
+    return {line.split()[1]: int(line.split()[0]) for line in simclock("files", run.dir, *words).stdout.splitlines()}
+
+
+LARGE = {"small": 100, "data/middle": 300 * MIB, "data/large": 400 * MIB}
+
+
+def test_the_smallest_gib_is_copied_whatever_the_placement_and_the_rest_can_be_fetched(simclock, tmp_path):
+    scenario = {"duration": "60s", "guests": {"db": writing(LARGE, count=3)}}
+    for hosts in [1, 3]:
+        run = simclock.run(scenario, hosts=hosts)
+        assert [names_in(run.files(f"db{index}")) for index in range(3)] == [["data/middle", "small"]] * 3
+    (warning,) = [each for each in run.warnings if "stayed on the hosts" in each]
+    assert all(f"db{index}'s data/large" in warning for index in range(3))
+    run.verify()
+    assert listed(simclock, run, "db1") == {"data/large": 400 * MIB}
+    assert listed(simclock, run, "db1", "--all") == LARGE
+    assert listed(simclock, run, "db") == {f"db{index}/data/large": 400 * MIB for index in range(3)}
+    simclock("files", run.dir, "db1", out="one")
+    assert names_in(tmp_path / "one") == ["data/large"]
+    assert_is_written(tmp_path / "one/data/large", "db1", "data/large", 400 * MIB)
+    simclock("files", run.dir, "db[02]", "data", out="two")
+    assert names_in(tmp_path / "two") == [f"db{i}/data/{name}" for i in [0, 2] for name in ["large", "middle"]]
+    assert_is_written(tmp_path / "two/db2/data/middle", "db2", "data/middle", 300 * MIB)
+    assert "db1 has left no absent" in simclock("files", run.dir, "db1", "absent", status=2).stderr
+
+
+def test_files_of_one_size_fill_the_limit_exactly_in_the_guests_order(simclock):
+    run = simclock.run({"duration": "60s", "guests": {"db": writing({"a": 256 * MIB, "b": 256 * MIB}, count=3)}}, hosts=2)
+    assert [names_in(run.files(f"db{index}")) for index in range(3)] == [["a", "b"], ["a", "b"], []]
+
+
+def test_keep_chooses_and_changes_no_digest(simclock):
+    sizes = {"a.log": 100, "x/y/b.log": 100, "x/wal/1": 100, "wal/2": 100, "huge": 2000 * MIB}
+    keeps = {"logs": ["*.log"], "top": ["x/wal"], "deep": ["x/**/*.log", "huge"], "nothing": "none", "whole": "all"}
+    run = simclock.run({"duration": "60s", "guests": {name: writing(sizes, keep=keep) for name, keep in keeps.items()}})
+    assert {name: names_in(run.files(name)) for name in keeps} == {
+        "logs": ["a.log", "x/y/b.log"],
+        "top": ["x/wal/1"],
+        "deep": ["huge", "x/y/b.log"],
+        "nothing": [],
+        "whole": sorted(sizes),
+    }
+    assert not (run.files("logs") / "wal").exists()
+    assert run.warnings == []
+    run.verify()
+    assert simclock.run({"duration": "60s", "guests": {name: writing(sizes) for name in keeps}}).digest == run.digest
+    (run.files("top") / "x/wal/1").write_text("changed")
+    assert "x/wal/1 is missing or changed" in simclock("verify", run.dir, status=1).stdout
+
+
+@pytest.mark.parametrize("keep", ["al", ["/var/log"], ["../x"], [""], {"a": 1}])
+def test_a_bad_keep_is_refused(simclock, keep):
+    scenario = simclock.scenario_file({"duration": "1s", "guests": {"db": {"run": "true", "keep": keep}}})
+    assert "keep" in simclock("check", scenario, status=2).stderr
+
+
+def test_a_command_is_inconclusive_if_the_default_left_out_a_file_of_its_guests(simclock):
+    checks = {"all": {"command": "true"}, "client": {"command": "true", "from": "client"}}
+    guests = {"db": writing({"huge": 2000 * MIB}), "client": writing({"history": 100})}
+    summary = simclock.run({"duration": "60s", "guests": guests, "checks": checks}, status=1).summary
+    assert summary["verdict"] == "inconclusive"
+    assert "db's file huge" in summary["checks"]["all"]["detail"]
+    assert summary["checks"]["client"]["passed"]
+    guests["db"]["keep"] = "none"
+    assert simclock.run({"duration": "60s", "guests": guests, "checks": checks}).summary["verdict"] == "passed"
+
+
+def test_the_records_have_no_contents_and_equal_blocks_are_stored_once(simclock):
+    scenario = random_writers(4 * MIB, keep="none")
+    scenario["guests"]["db"]["run"][0]["command"][-1] += "; open('twice', 'wb').write(2 * open('data', 'rb').read())"
+    run = simclock.run(scenario, hosts=2)
+
+    def bytes_in(pattern):
+        return sum(path.stat().st_size for path in live_glob(run.dir, pattern) if path.is_file())
+
+    assert bytes_in("records/*") + bytes_in("agents/*/runs/*/records/*") < MIB
+    assert all(4 * MIB <= bytes_in(f"agents/host{host}/runs/*/files/*/*") < 4.2 * MIB for host in [0, 1])
+
+
+def spoil(file):
+    """Past what parity could mend."""
+    file.write_bytes(os.urandom(file.stat().st_size))
+
+
+@pytest.mark.parametrize("copies", [2, 3])
+def test_any_one_host_s_copy_serves_and_damage_is_never_passed_on(simclock, tmp_path, copies):
+    run = simclock.run(random_writers(MIB, 3, keep="none"), hosts=copies, copies=copies, cores=1)
+    assert run.summary["copies"] == copies
+    for sound in [*range(copies), None]:
+        folder, out = simclock.fresh_path("copy"), simclock.fresh_path("out")
+        shutil.copytree(run.dir, folder)
+        for host in set(range(copies)) - {sound}:
+            for file in live_glob(folder, f"agents/host{host}/runs/*/files/*/pack-*"):
+                spoil(file)
+        done = simclock("files", folder, "db", out=out, status=1 if sound is None else 0)
+        if sound is None:
+            assert "db2's data could not be fetched: no host has a sound copy" in done.stderr
+            assert names_in(out) == []
+        else:
+            assert all((out / f"db{i}/data").read_bytes() == random_data(f"db{i}", MIB) for i in range(3))
+
+
+def test_parity_mends_the_last_copy(simclock, tmp_path):
+    run = simclock.run(random_writers(MIB, keep="none"), hosts=2)
+    shutil.rmtree(run.dir / "agents/host0")
+    for file in live_glob(run.dir, "agents/host1/runs/*/files/*/*"):
+        with file.open("r+b") as opened:
+            opened.write(b"rot")
+    simclock("files", run.dir, "db0", out="out")
+    assert (tmp_path / "out/data").read_bytes() == random_data("db0", MIB)
+
+
+def test_a_file_of_the_scenario_that_is_unchanged_is_fetched_from_the_hosts(simclock, tmp_path):
+    (tmp_path / "sent").write_bytes(random_data("sent", MIB))
+    run = simclock.run({"duration": "1s", "guests": {"db": {"run": "true", "files": {"a": "sent"}, "keep": "none"}}})
+    (tmp_path / "sent").unlink()
+    simclock("files", run.dir, "db", out="out")
+    assert (tmp_path / "out/a").read_bytes() == random_data("sent", MIB)
+
+
+def test_a_detached_run_s_files_outlive_any_host_and_only_discard_removes_them(make_rig, simclock, tmp_path):
+    rig = make_rig(3)
+    started = rig.start(random_writers(MIB, 3, keep="none"), detach=True).wait()
+    run = rig.command("attach", started.dir, started.dir).wait()
+    for lost in rig.hosts:
+        rig.kill_agent(lost)
+        out = simclock.fresh_path("out")
+        rig.command("files", run.dir, run.dir, out=out).wait()
+        assert all((out / f"db{i}/data").read_bytes() == random_data(f"db{i}", MIB) for i in range(3))
+        if lost != 2:
+            rig.start_agent(lost)
+    assert "nothing was discarded" in rig.command("discard", run.dir, run.dir).wait(1).said
+    assert all(live_glob(rig.data(host), "runs/*/files/*/*") for host in rig.hosts)
+    said = rig.command("discard", run.dir, run.dir, yes=True).wait(1).said
+    assert "would lose 3 files" in said and "host2" in said
+    assert [bool(live_glob(rig.data(host), "runs/*")) for host in rig.hosts] == [False, False, True]
+    rig.start_agent(2)
+    rig.command("discard", run.dir, run.dir, yes=True).wait()
+    assert not live_glob(rig.data(2), "runs/*")
+    assert run.summary["copies"] == 1 and run.summary["discarded"]
+    run.verify()
+    assert "discard" in rig.command("files", run.dir, run.dir, out="late").wait(1).said
+
+
+def test_collect_counts_the_copies_of_files_and_mends_the_folder_from_them(simclock, tmp_path):
+    cluster = start_cluster(simclock, tmp_path, 2)
+    run = simclock.run(random_writers(MIB), cluster=cluster)
+    shutil.rmtree(run.files("db0"))
+    for file in live_glob(tmp_path, "data0/runs/*/files/*/pack-*"):
+        spoil(file)
+    assert "only host1 still has a copy of files/" in simclock("collect", run.dir).stderr
+    assert run.summary["copies"] == 1
+    assert (run.files("db0") / "data").read_bytes() == random_data("db0", MIB)
+
+
+def test_a_run_whose_second_copies_do_not_fit_fails_clearly_and_resumes(make_rig):
+    rig = make_rig(2)
+    rig.resize_disk(1, "28m")
+    run = rig.start(random_writers(32 * MIB, host=0), checkpoint_every="1h").wait(1)
+    assert "host1" in run.summary["reason"] and "room" in run.summary["reason"]
+    assert not run.summary["ended"]
+    rig.free_disk(1)
+    run = rig.resume(run.dir).wait()
+    assert run.summary["copies"] == 2
+    assert (run.files("db0") / "data").read_bytes() == random_data("db0", 32 * MIB)
+    wait_for(lambda: all(len(live_glob(rig.data(host), "runs/*/files/*")) == 1 for host in rig.hosts), "tidy hosts")
+
+
+def test_discard_asks_first_and_takes_a_whole_study(simclock, tmp_path):
+    simclock("run", simclock.scenario_file(random_writers(100)), seeds="1..2", hosts=2, cores=1, out="study")
+    for answer, status, left in [("n\n", 1, 2), ("y\n", 0, 0)]:
+        done = subprocess.run([SIMCLOCK, "discard", "study"], input=answer, text=True, capture_output=True)
+        assert done.returncode == status, done.stderr
+        assert len(live_glob(tmp_path, "study/*/agents")) == left
+    assert (tmp_path / "study/seed-2/guests/db0/files/data").read_bytes() == random_data("db0", 100)
+    assert json.loads((tmp_path / "study/seed-2/summary.json").read_text())["discarded"]
+    simclock("verify", "study/seed-2")
+    simclock("resume", "study")
+
+
+def test_a_run_that_is_going_on_is_not_discarded(simclock, tmp_path):
+    cluster = start_cluster(simclock, tmp_path, 2)
+    with simclock.held_at(1):
+        run = simclock.start({"duration": "9s", "guests": {"db": {"run": "sleep 2"}}}, cluster=cluster)
+        wait_for(lambda: any(line["virtual_ns"] >= 1e9 for line in run.progress), "the gate")
+        assert "at work" in simclock("discard", run.dir, yes=True, status=2).stderr
+        refusal = simclock("discard", "none", cluster=cluster, run=run.summary["run"], yes=True, status=2).stderr
+        assert "is going on" in refusal
+        assert "when a run ends" in simclock("files", run.dir, "db", status=2).stderr
+    run.wait()
