@@ -259,7 +259,7 @@ void discard(const DiscardOptions& options) {
   const std::map<fs::path, cluster::Summary> runs = runs_to_discard(options);
   for (const auto& [results, summary] : runs) {
     refuse_links(results);
-    if (is_locked(results)) {
+    if (fs::exists(results) && is_locked(results)) {
       throw InputError(fmt::format("another command is at work in {}", results.string()));
     }
     fmt::print("Run {} in {} would lose {}.\n", summary.run, results.string(),

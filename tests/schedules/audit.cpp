@@ -104,6 +104,8 @@ void Audit::on_sent(const Notice& notice) {
     expect_synced(logged->log);
   } else if (const auto* written = std::get_if<Checkpointed>(&notice.body)) {
     std::ranges::for_each(written->pieces, expect_synced);
+  } else if (const auto* done = std::get_if<Done>(&notice.body)) {
+    std::ranges::for_each(done->outcome.files, expect_synced);
   } else if (const auto* answer = std::get_if<Obtained>(&notice.body); answer && answer->fits && !answer->missing) {
     using enum Obtain::Purpose;
     if (const Obtain& request = requests_[{&host, notice.epoch, answer->id}];
@@ -164,8 +166,8 @@ void Audit::on_proposed(const Ledger& ledger) {
     EXPECT_EQ(ledger.saved_until, ledger.shown_until);
   }
   EXPECT_TRUE(toy_guests().repeat || ledger.shown_until == kStart || ledger.shown_until < ledger.checkpoint.at);
-  for (const StoredFile& log : logs) {
-    EXPECT_GE(copies_of(log), goes_on && ledger.saved_until > before.saved_until ? 2 : 1) << log.name;
+  for (const StoredFile& file : ledger.results()) {
+    EXPECT_GE(copies_of(file), goes_on && ledger.saved_until > before.saved_until ? 2 : 1) << file.name;
   }
   // The fates of the last packets that are shown are an interval later.
   const auto reach = [](const Ledger& each) {
@@ -221,8 +223,8 @@ void Audit::check_lineage(const Ledger& ledger) {
   const auto [older, newer] = std::ranges::minmax(committed_, proven->second, {}, &Ledger::version);
   EXPECT_GE(newer.shown_until, older.shown_until);
   EXPECT_GE(newer.checkpoint, older.checkpoint);
-  const std::vector<StoredFile> kept = newer.logs();
-  for (const StoredFile& log : older.logs()) {
+  const std::vector<StoredFile> kept = newer.results();
+  for (const StoredFile& log : older.results()) {
     const auto later = std::ranges::find(kept, log.name, &StoredFile::name);
     EXPECT_TRUE(later != kept.end() && later->length >= log.length) << log.name << " was committed and then lost";
   }
@@ -277,6 +279,10 @@ void Audit::check_results(Machine& machine, const Summary& summary) {
   EXPECT_EQ(shown_until(summary), toy_guests().end());
   EXPECT_TRUE(at_ns(summary.saved_until_ns) == toy_guests().end() || summary.copies == 1);
   EXPECT_EQ(summary.packets.delivered, toy_guests().packets());
+  for (GuestId guest = 0; guest < toy_guests().count; ++guest) {
+    const Disk::File file = machine.disk.find(fmt::format("{}/guests/toy{}/files/link", kResults, guest));
+    EXPECT_TRUE(file && output_of(machine, guest).ends_with(" " + file->bytes + "\n")) << "the file of guest " << guest;
+  }
   world().visit(machine, [] {
     records::SavedRun run(kResults);
     const records::Audit found = records::audit(run);

@@ -5,11 +5,14 @@
 #include <gtest/gtest.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/stat.h>
 
 #include <thread>
 
 #include "base/disk_reserve.h"
 #include "base/file_descriptor.h"
+#include "blocks/pack_file.h"
+#include "engine/files/catalog.h"
 #include "records/format/segment_file.h"
 #include "schedules/toy_guests.h"
 
@@ -212,6 +215,13 @@ struct HostEngine::State {
       }
       toys.intervals_run += worker.guests.size();
       worker.recorder.close_interval(records::start_of(interval));
+      Finished finished{worker.id, clock};
+      try {
+        finished.files = is_last ? leave_files(worker) : finished.files;
+      } catch (const std::system_error& error) {
+        return die(
+            {is_lack_of_room(error) ? Broken::Cause::kGuestsFillDisk : Broken::Cause::kWorkerDied, error.what()});
+      }
       records::Segment segment = worker.recorder.take_segment(is_last ? kNever : clock);
       // Its header changes if it is put on a later tape.
       toys.segments.insert(
@@ -219,9 +229,35 @@ struct HostEngine::State {
       on_event(Recorded{worker.id, std::move(segment)});
       if (is_last) {
         are_alive = false;
-        on_event(Finished{worker.id, clock});
+        on_event(std::move(finished));
       }
     }
+  }
+
+  // Each guest leaves one file, with its last link.
+  std::vector<WrittenPack> leave_files(Worker& worker) {
+    if (worker.guests.empty()) {
+      return {};
+    }
+    const PackId id = world().random.next();
+    const fs::path folder = job.scratch_folder;
+    blocks::PackFileWriter pack(folder / pack_name(id));
+    CatalogWriter catalog(folder / (std::string(kCatalogPrefix) + std::to_string(worker.id)));
+    for (uint32_t local = 0; local < worker.guests.size(); ++local) {
+      const std::string contents = std::to_string(links[worker.guests[local]]);
+      blocks::Block block{};
+      copy_bytes(as_view(contents), block.data());
+      ContentSummer summer;
+      summer.add_sum(0, pack.add(block, true).sum);
+      const ContentId file = summer.finish(contents.size());
+      catalog.add(0, id, local);
+      catalog.end_file(file);
+      using Kind = records::FileStep::Kind;
+      worker.recorder.file_step({local, Kind::kBegin, S_IFREG | 0644, as_view("link")});
+      worker.recorder.file_step({local, Kind::kOnHosts, file.size, bytes_of(std::array{file.low, file.high})});
+    }
+    const auto [length, checksum] = pack.finish();
+    return {{folder / pack_name(id), length, checksum}, catalog.finish()};
   }
 
   void write_checkpoint(const CheckpointOrder& order) {

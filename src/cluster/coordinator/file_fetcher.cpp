@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/on_exit.h"
 #include "base/parallel.h"
+#include "blocks/pack_file.h"
 #include "cluster/store/sent_store.h"
 #include "engine/files/catalog.h"
 
@@ -22,6 +23,7 @@ using Copy = HostFolders::Copy;
 constexpr uint32_t kBlocksInOneRead = 256;
 // So many are fetched in the order of the packs, and their sums then taken in the order of the file.
 constexpr uint64_t kBlocksInAPass = 1 << 18;
+constexpr size_t kMostOpenPacks = 64;
 constexpr size_t kCatalogsAtOnce = 16;
 
 class FileFetcher {
@@ -56,6 +58,7 @@ class FileFetcher {
   struct Tools {
     HostFolders::Reader reader;
     Bytes room = Bytes(kBlocksInOneRead * kSummedBytes);
+    std::map<const Copy*, blocks::PackFile> packs;
   };
   class Session {
    public:
@@ -74,17 +77,38 @@ class FileFetcher {
     Tools* operator->() { return &tools_.front(); }
 
     // Returns whether `use` found one of them sound.
-    bool use_any(const std::vector<Copy>& copies, const std::function<void(const engine::ReadRange&, uint64_t)>& use) {
+    bool use_any(const std::vector<Copy>& copies,
+                 const std::function<void(const Copy&, const engine::ReadRange&)>& use) {
       HostFolders::Reader& reader = tools_.front().reader;
       return std::ranges::any_of(copies, [&](const Copy& copy) {
         try {
-          use([&](uint64_t offset, MutableByteView bytes) { return reader.read(copy, offset, bytes); }, copy.length);
+          use(copy, [&](uint64_t offset, MutableByteView bytes) { return reader.read(copy, offset, bytes); });
           return true;
         } catch (const std::runtime_error&) {
           reader.forget_what_was_read();
           return false;
         }
       });
+    }
+
+    // Returns the blocks' sums, or nothing if no copy is sound.
+    std::span<const blocks::Listed> read_blocks(const std::vector<Copy>& copies, uint32_t first,
+                                                MutableByteView bytes) {
+      std::map<const Copy*, blocks::PackFile>& packs = tools_.front().packs;
+      if (packs.size() > kMostOpenPacks) {
+        packs.clear();
+      }
+      std::span<const blocks::Listed> listed;
+      use_any(copies, [&](const Copy& copy, const engine::ReadRange& read) {
+        if (!packs.contains(&copy)) {
+          packs.try_emplace(&copy, copy.name, copy.length, [read](uint64_t offset, MutableByteView part) {
+            records::require(read(offset, part), "a pack is cut short");
+          });
+        }
+        packs.at(&copy).read(first, bytes);
+        listed = std::span(packs.at(&copy).table()).subspan(first, bytes.size() / kSummedBytes);
+      });
+      return listed;
     }
 
    private:
@@ -103,8 +127,8 @@ class FileFetcher {
     std::vector<const std::vector<Copy>*> catalogs;
     std::ranges::transform(catalogs_, std::back_inserter(catalogs), [](const auto& each) { return &each.second; });
     in_parallel(catalogs.size(), kCatalogsAtOnce, [&](size_t item, size_t) {
-      Session(*this).use_any(*catalogs[item], [&](const engine::ReadRange& read, uint64_t length) {
-        const std::vector<engine::CatalogEntry> entries = engine::read_catalog(read, length);
+      Session(*this).use_any(*catalogs[item], [&](const Copy& copy, const engine::ReadRange& read) {
+        const std::vector<engine::CatalogEntry> entries = engine::read_catalog(read, copy.length);
         const std::scoped_lock lock(mutex_);
         std::ranges::transform(entries, std::back_inserter(entries_), [&](const engine::CatalogEntry& entry) {
           return Listed{entry, catalogs[item]};
@@ -132,7 +156,7 @@ class FileFetcher {
   bool copy_listed(Session& session, const Listed& listed, const FileDescriptor& into) {
     const ContentId& id = listed.entry.id;
     std::vector<BlockRun> runs;
-    if (!session.use_any(*listed.catalog, [&](const engine::ReadRange& read, uint64_t) {
+    if (!session.use_any(*listed.catalog, [&](const Copy&, const engine::ReadRange& read) {
           runs = engine::read_runs(read, listed.entry);
         })) {
       return false;
@@ -143,14 +167,14 @@ class FileFetcher {
       std::vector<std::pair<uint64_t, uint64_t>> sums;
       for (const BlockRun& run : take_pass(rest)) {
         const auto bytes = std::span(session->room).first(run.count * kSummedBytes);
-        const auto read_blocks = [&](const engine::ReadRange& read, uint64_t) {
-          records::require(read(uint64_t{run.first_slot} * kSummedBytes, bytes), "a pack is cut short");
-        };
-        if (!packs_.contains(run.pack) || !session.use_any(packs_.at(run.pack), read_blocks)) {
+        const auto copies = packs_.find(run.pack);
+        const auto slots = copies == packs_.end() ? std::span<const blocks::Listed>{}
+                                                  : session.read_blocks(copies->second, run.first_slot, bytes);
+        if (slots.empty()) {
           return false;
         }
-        for (uint32_t block = 0; block < run.count; ++block) {
-          sums.emplace_back(run.first_block + block, block_sum(bytes.subspan(block * kSummedBytes, kSummedBytes)));
+        for (uint64_t block = run.first_block; const blocks::Listed& slot : slots) {
+          sums.emplace_back(block++, uint64_t{slot.sum});
         }
         write_within(into, id.size, run.first_block * kSummedBytes, bytes);
       }

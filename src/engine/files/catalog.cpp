@@ -52,19 +52,15 @@ void CatalogWriter::end_run() {
 void CatalogWriter::end_file(const ContentId& id) {
   end_run();
   const ByteView runs = runs_.view();
-  entries_[id] = {id, flushed_.length() + unwritten_.size(), runs.size(), hash64(runs)};
+  entries_.push_back({id, flushed_.length() + unwritten_.size(), runs.size(), hash64(runs)});
   append(unwritten_, runs);
-  drop_file();
-  if (unwritten_.size() >= kCatalogBytesInOneWrite) {
-    flush();
-  }
-}
-
-void CatalogWriter::drop_file() {
   run_ = {};
   next_block_ = 0;
   pack_numbers_.clear();
   runs_.clear();
+  if (unwritten_.size() >= kCatalogBytesInOneWrite) {
+    flush();
+  }
 }
 
 void CatalogWriter::flush() {
@@ -76,7 +72,7 @@ void CatalogWriter::flush() {
 
 WrittenPack CatalogWriter::finish() {
   const size_t start = unwritten_.size();
-  for (const auto& [id, entry] : entries_) {
+  for (const CatalogEntry& entry : entries_) {
     append(unwritten_, bytes_of(entry));
   }
   append(unwritten_, bytes_of(CatalogTrailer{entries_.size(), hash64(ByteView(unwritten_).subspan(start))}));

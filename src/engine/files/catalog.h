@@ -44,10 +44,6 @@ class CatalogWriter {
   // One file's blocks, in order.
   void add(uint64_t block, PackId pack, uint32_t slot);
   void end_file(const ContentId& id);
-  // Forgets the blocks, since the catalog has such a file already.
-  void drop_file();
-  [[nodiscard]] bool has(const ContentId& id) const { return entries_.contains(id); }
-  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
 
   // The file is then whole, but not synced. The answer has its path.
   WrittenPack finish();
@@ -57,7 +53,7 @@ class CatalogWriter {
   void flush();
 
   std::filesystem::path path_;
-  std::map<ContentId, CatalogEntry> entries_;
+  std::vector<CatalogEntry> entries_;
   Bytes unwritten_;
   StreamHash flushed_;
   // Of the file that is being added.

@@ -1,29 +1,26 @@
 #include "engine/files/file_saver.h"
 
-#include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 
-#include "base/disk_reserve.h"
-#include "base/hash.h"
+#include "blocks/keeper.h"
+#include "engine/files/final_packs.h"
 
 namespace simclock::engine {
-namespace {
 
-using StepKind = records::FileStep::Kind;
+using blocks::kBlockBytes;
+using records::FileStep;
 
-constexpr size_t kFinalBytesInOneWrite = 256 << 10;
-constexpr size_t kBytesInAFinalPack = 32 << 20;
+FileSaver::FileSaver(const std::filesystem::path& scratch, uint32_t worker, Record record)
+    : folder_(scratch / fmt::format("left-{}", worker)), worker_(worker), record_(std::move(record)) {}
 
-}  // namespace
+const blocks::Store& FileSaver::store() {
+  return store_ ? *store_ : store_.emplace(blocks::Store::create(folder_.parent_path(), 1));
+}
 
-FileSaver::FileSaver(std::filesystem::path folder, uint32_t worker, Record record)
-    : folder_(std::move(folder)),
-      worker_(worker),
-      record_(std::move(record)),
-      catalog_(folder_ / (std::string(kCatalogPrefix) + std::to_string(worker))) {}
-
-void FileSaver::save(uint32_t local, guest::Guest& guest) {
+void FileSaver::save(uint32_t local, GuestId id, guest::Guest& guest) {
   local_ = local;
+  guest_ = id;
   guest.export_files(*this);
   if (failure_) {
     std::rethrow_exception(failure_);
@@ -32,49 +29,71 @@ void FileSaver::save(uint32_t local, guest::Guest& guest) {
 
 void FileSaver::begin(std::string_view path, uint32_t mode) {
   is_regular_ = S_ISREG(mode);
-  record_({local_, StepKind::kBegin, mode, as_view(path)});
+  if (!failure_) {
+    record_({local_, FileStep::Kind::kBegin, mode, as_view(path)});
+  }
 }
 
 void FileSaver::record_id(const ContentId& id) {
-  record_({local_, StepKind::kOnHosts, id.size, bytes_of(std::array{id.low, id.high})});
+  record_({local_, FileStep::Kind::kOnHosts, id.size, bytes_of(std::array{id.low, id.high})});
 }
 
 bool FileSaver::end_by_reference(const ContentId& id, bool is_sent) {
-  if (!is_sent && !catalog_.has(id)) {
-    return false;
+  const bool is_known = is_sent || ids_.contains(id);
+  if (is_known && !failure_) {
+    record_id(id);
   }
-  record_id(id);
-  return true;
+  return is_known;
 }
 
 void FileSaver::contents(uint64_t offset, ByteView bytes) try {
-  if (!is_regular_) {
-    return record_({local_, StepKind::kContents, offset, bytes});
+  if (!is_regular_ && !failure_) {
+    return record_({local_, FileStep::Kind::kContents, offset, bytes});
   }
   while (!bytes.empty() && !failure_) {
-    const uint64_t block = offset / kSummedBytes;
-    const ByteView part = bytes.first(std::min(bytes.size(), kSummedBytes - offset % kSummedBytes));
+    const uint64_t block = offset / kBlockBytes;
+    const ByteView part = bytes.first(std::min(bytes.size(), kBlockBytes - offset % kBlockBytes));
     if (open_block_ != block) {
       close_block();
     }
-    if (part.size() == kSummedBytes) {
-      add_block(block, part);
+    if (part.size() == kBlockBytes) {
+      put_block(block, part.data());
     } else {
       open_block_ = block;
-      copy_bytes(part, &block_[offset % kSummedBytes]);
+      copy_bytes(part, &block_[offset % kBlockBytes]);
     }
     offset += part.size();
     bytes = bytes.subspan(part.size());
   }
-} catch (const std::system_error&) {
+} catch (const std::exception&) {
   failure_ = std::current_exception();
 }
 
 void FileSaver::close_block() {
   if (const auto block = std::exchange(open_block_, std::nullopt)) {
-    add_block(*block, block_);
+    put_block(*block, block_.data());
     block_ = {};
   }
+}
+
+void FileSaver::put_block(uint64_t number, const uint8_t* bytes) {
+  for (;; blocks::Keeper(store()).make_room()) {
+    if (const auto block = store().put(bytes, guest_)) {
+      return add_block(number, *block);
+    }
+  }
+}
+
+void FileSaver::add_block(uint64_t number, blocks::BlockId block) {
+  if (block == blocks::kZeros) {
+    return;
+  }
+  summer_.add_sum(number, store().sum_of(block));
+  if (extents_.size() == last_file().extents_end || extents_.back().first_block + extents_.back().count != number) {
+    extents_.push_back({number});
+  }
+  ++extents_.back().count;
+  blocks_.push_back(block);
 }
 
 void FileSaver::end(uint64_t size) try {
@@ -82,65 +101,41 @@ void FileSaver::end(uint64_t size) try {
     return;
   }
   if (!is_regular_ || size == 0) {
-    return record_({local_, StepKind::kEnd, size});
+    return record_({local_, FileStep::Kind::kEnd, size});
   }
   close_block();
   const ContentId id = summer_.finish(size);
-  catalog_.has(id) ? catalog_.drop_file() : catalog_.end_file(id);
+  if (ids_.insert(id).second) {
+    files_.push_back({id, extents_.size(), blocks_.size()});
+  }
+  extents_.resize(last_file().extents_end);
+  blocks_.resize(last_file().blocks_end);
   record_id(id);
-} catch (const std::system_error&) {
+} catch (const std::exception&) {
   failure_ = std::current_exception();
 }
 
-PackId FileSaver::id_of(uint32_t pack) const {
-  return hash64(as_view(folder_.native()), uint64_t{worker_} << 32 | pack);
-}
-
-void FileSaver::add_block(uint64_t number, ByteView block) {
-  const uint64_t sum = block_sum(block);
-  if (sum == 0) {
-    return;
-  }
-  summer_.add_sum(number, sum);
-  const uint64_t check = ChunkHash::of(block, 0).high;
-  auto found = places_.find(sum);
-  if (found == places_.end() || found->second.check != check) {
-    const uint64_t bytes = flushed_.length() + unwritten_.size();
-    found = places_
-                .insert_or_assign(sum, Place{check, static_cast<uint32_t>(packs_.size()),
-                                             static_cast<uint32_t>(bytes / kSummedBytes)})
-                .first;
-    append(unwritten_, block);
-    if (bytes + kSummedBytes == kBytesInAFinalPack) {
-      close_pack();
-    } else if (unwritten_.size() >= kFinalBytesInOneWrite) {
-      flush();
-    }
-  }
-  catalog_.add(number, id_of(found->second.pack), found->second.slot);
-}
-
-void FileSaver::flush() {
-  demand_room_for_records(folder_, unwritten_.size());
-  FileDescriptor::open(folder_ / pack_name(id_of(packs_.size())), O_WRONLY | O_CREAT | O_APPEND).write_all(unwritten_);
-  flushed_.add(unwritten_);
-  unwritten_.clear();
-}
-
-void FileSaver::close_pack() {
-  if (flushed_.length() + unwritten_.size() > 0) {
-    flush();
-    packs_.push_back({folder_ / pack_name(id_of(packs_.size())), flushed_.length(), flushed_.value()});
-    flushed_ = {};
-  }
-}
-
 std::vector<WrittenPack> FileSaver::finish() {
-  close_pack();
-  if (!catalog_.is_empty()) {
-    packs_.push_back(catalog_.finish());
+  if (files_.empty()) {
+    return {};
   }
-  return std::move(packs_);
+  std::filesystem::create_directory(folder_);
+  FinalPacks packs(store(), std::move(blocks_), folder_);
+  CatalogWriter catalog(folder_ / fmt::format("{}{}", kCatalogPrefix, worker_));
+  size_t extent = 0;
+  size_t block = 0;
+  for (const File& file : files_) {
+    for (; extent < file.extents_end; ++extent) {
+      for (uint64_t number = 0; number < extents_[extent].count; ++number) {
+        const auto [pack, slot] = packs.place_of(block++);
+        catalog.add(extents_[extent].first_block + number, pack, slot);
+      }
+    }
+    catalog.end_file(file.id);
+  }
+  std::vector<WrittenPack> written = packs.files();
+  written.push_back(catalog.finish());
+  return written;
 }
 
 }  // namespace simclock::engine

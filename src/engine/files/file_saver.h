@@ -1,34 +1,40 @@
 #pragma once
 
-#include <tsl/robin_map.h>
-
 #include <filesystem>
 #include <functional>
+#include <set>
 
+#include "blocks/store.h"
 #include "engine/files/catalog.h"
 #include "guest/guest.h"
 #include "records/format/items.h"
 
 namespace simclock::engine {
 
-// Takes what one worker's guests have left. The records get the list, and the contents go into packs on this host.
+// Takes what one worker's guests have left. The records get the list, and the contents stay in packs on this host.
 // Disk errors throw std::system_error.
 class FileSaver final : public guest::FileSink {
  public:
   using Record = std::function<void(const records::FileStep&)>;
 
-  FileSaver(std::filesystem::path folder, uint32_t worker, Record record);
+  FileSaver(const std::filesystem::path& scratch, uint32_t worker, Record record);
 
   // `local` is a position among the worker's guests.
-  void save(uint32_t local, guest::Guest& guest);
+  void save(uint32_t local, GuestId id, guest::Guest& guest);
   // The catalog and the packs that it names, by their paths.
   std::vector<WrittenPack> finish();
 
  private:
-  struct Place {
-    uint64_t check = 0;
-    uint32_t pack = 0;
-    uint32_t slot = 0;
+  // Blocks that follow each other in a file.
+  struct Extent {
+    uint64_t first_block = 0;
+    uint64_t count = 0;
+  };
+  // Its extents and blocks end there, and begin where those of the last one end.
+  struct File {
+    ContentId id;
+    size_t extents_end = 0;
+    size_t blocks_end = 0;
   };
 
   void begin(std::string_view path, uint32_t mode) override;
@@ -38,25 +44,29 @@ class FileSaver final : public guest::FileSink {
 
   void record_id(const ContentId& id);
   void close_block();
-  void add_block(uint64_t number, ByteView block);
-  void flush();
-  void close_pack();
-  [[nodiscard]] PackId id_of(uint32_t pack) const;
+  void put_block(uint64_t number, const uint8_t* bytes);
+  void add_block(uint64_t number, blocks::BlockId block);
+  [[nodiscard]] File last_file() const { return files_.empty() ? File{} : files_.back(); }
+  const blocks::Store& store();
 
   std::filesystem::path folder_;
   uint32_t worker_;
   Record record_;
-  CatalogWriter catalog_;
+  std::optional<blocks::Store> store_;
+  std::exception_ptr failure_;  // A guest's kernel must not be thrown out of.
+
   uint32_t local_ = 0;
+  GuestId guest_ = 0;
   bool is_regular_ = false;
   ContentSummer summer_;
   std::optional<uint64_t> open_block_;  // Of which `block_` holds what has come.
-  std::array<uint8_t, kSummedBytes> block_{};
-  tsl::robin_map<uint64_t, Place> places_;
-  Bytes unwritten_;
-  StreamHash flushed_;
-  std::vector<WrittenPack> packs_;
-  std::exception_ptr failure_;  // A guest's kernel must not be thrown out of.
+  blocks::Block block_{};
+
+  // Asking where a block is seals its pack, so that waits until all are in.
+  std::set<ContentId> ids_;
+  std::vector<File> files_;
+  std::vector<Extent> extents_;
+  std::vector<blocks::BlockId> blocks_;
 };
 
 }  // namespace simclock::engine

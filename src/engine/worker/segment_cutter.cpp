@@ -85,8 +85,9 @@ std::vector<WrittenPack> SegmentCutter::finish(Instant end, const std::filesyste
     recorder_.file_step(step);
     cut_if_large();
   });
+  const std::vector<GuestStatus> statuses = guests_.statuses();
   for (uint32_t local = 0; local < guests_.size(); ++local) {
-    files.save(local, guests_.guest(local));
+    files.save(local, statuses[local].guest, guests_.guest(local));
   }
   std::vector<WrittenPack> written = files.finish();
   date_sightings();

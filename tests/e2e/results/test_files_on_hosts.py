@@ -27,7 +27,10 @@ RANDOM_WRITER = "import os, random; open('data', 'wb').write(random.Random(os.un
 
 
 def writing(sizes, **keys):
-    return {"run": [{"command": ["python3", "-c", WRITER, *(f"{path}={size}" for path, size in sizes.items())]}], **keys}
+    return {
+        "run": [{"command": ["python3", "-c", WRITER, *(f"{path}={size}" for path, size in sizes.items())]}],
+        **keys,
+    }
 
 
 def random_writers(size, count=1, **keys):
@@ -80,7 +83,9 @@ def test_the_smallest_gib_is_copied_whatever_the_placement_and_the_rest_can_be_f
 
 
 def test_files_of_one_size_fill_the_limit_exactly_in_the_guests_order(simclock):
-    run = simclock.run({"duration": "60s", "guests": {"db": writing({"a": 256 * MIB, "b": 256 * MIB}, count=3)}}, hosts=2)
+    run = simclock.run(
+        {"duration": "60s", "guests": {"db": writing({"a": 256 * MIB, "b": 256 * MIB}, count=3)}}, hosts=2
+    )
     assert [names_in(run.files(f"db{index}")) for index in range(3)] == [["a", "b"], ["a", "b"], []]
 
 

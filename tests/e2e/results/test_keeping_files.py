@@ -47,7 +47,7 @@ def test_a_name_that_no_file_can_have_is_refused(simclock):
 
 
 def test_a_file_that_the_results_cannot_hold_fails_the_run_and_costs_no_other(simclock):
-    scenario = simclock.scenario_file(beside_a_good_guest({"run": "truncate -s 100G vast"}))
+    scenario = simclock.scenario_file(beside_a_good_guest({"run": "truncate -s 100G vast", "keep": "all"}))
     whole = simclock.run(scenario)
     shutil.rmtree(whole.dir / "guests")
     limited = ["sh", "-c", 'trap "" XFSZ; exec prlimit --fsize=1000000000 "$@"', "-"]
