@@ -80,7 +80,7 @@ std::optional<Shortage> EpochDriver::refusal() const {
                     "its disk has no room for second copies of the records and checkpoint"};
   }
   if (const auto host = final_files_.refused_by()) {
-    return Shortage{*host, Shortage::Of::kCopies, "its disk has no room for second copies of the guests' files"};
+    return Shortage{*host, Shortage::Of::kRecords, "its disk has no room for second copies of the guests' files"};
   }
   return std::nullopt;
 }

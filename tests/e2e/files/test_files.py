@@ -83,7 +83,7 @@ def test_writes_stay_with_the_guest_and_its_working_folder_is_kept(simclock):
         echo {{name}} >> etc/conf/deep/settings; echo {{name}} > /usr/left-by-a-guest; sleep 1
         cat /usr/left-by-a-guest; ln -s etc/conf link; truncate -s 1G sparse; echo end >> sparse; mkfifo fifo
     """
-    guests = {"g": {"count": 2, "files": {"etc/conf": "conf"}, "run": ["sh", "-ec", script]}}
+    guests = {"g": {"count": 2, "files": {"etc/conf": "conf"}, "keep": "all", "run": ["sh", "-ec", script]}}
     run = simclock.run({"duration": "5s", "guests": guests}, cores=1)
     for name in ["g0", "g1"]:
         files = run.files(name)
