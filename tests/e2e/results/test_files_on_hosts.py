@@ -213,16 +213,26 @@ def test_collect_counts_the_copies_of_files_and_mends_the_folder_from_them(simcl
     assert (run.files("db0") / "data").read_bytes() == random_data("db0", MIB)
 
 
-def test_a_run_whose_second_copies_do_not_fit_fails_clearly_and_resumes(make_rig):
+def test_a_host_that_is_too_small_for_its_copies_is_not_counted(make_rig):
     rig = make_rig(2)
     rig.resize_disk(1, "28m")
-    run = rig.start(random_writers(32 * MIB, host=0), checkpoint_every="1h").wait(1)
-    assert "host1" in run.summary["reason"] and "room" in run.summary["reason"]
+    run = rig.start(random_writers(32 * MIB, host=0), checkpoint_every="1h").wait()
+    assert "lost host1: its disk has no room for second copies of the guests' files" in run.said
+    assert run.summary["copies"] == 1
+    assert (run.files("db0") / "data").read_bytes() == random_data("db0", 32 * MIB)
+
+
+def test_a_run_whose_files_do_not_fit_twice_fails_clearly_and_resumes(make_rig):
+    rig = make_rig(2)
+    for host in rig.hosts:
+        rig.resize_disk(host, "60m")
+    run = rig.start(random_writers(32 * MIB, 2), checkpoint_every="1h").wait(1)
+    assert "does not fit" in run.summary["reason"] and run.summary["cause"] == "full_disks"
     assert not run.summary["ended"]
-    rig.free_disk(1)
+    rig.mend()
     run = rig.resume(run.dir).wait()
     assert run.summary["copies"] == 2
-    assert (run.files("db0") / "data").read_bytes() == random_data("db0", 32 * MIB)
+    assert all((run.files(f"db{i}") / "data").read_bytes() == random_data(f"db{i}", 32 * MIB) for i in range(2))
     wait_for(lambda: all(len(live_glob(rig.data(host), "runs/*/files/*")) == 1 for host in rig.hosts), "tidy hosts")
 
 
