@@ -59,6 +59,13 @@ bool may_be_of_shared_memory(const machine::Registers& registers, const machine:
                              [&](uint64_t word) { return memory.shared_word(word).has_value(); });
 }
 
+// Whether another core's thread has last stopped in the middle of its code, and not for a call.
+bool is_beside_interrupted_thread(Thread& thread) {
+  return std::ranges::any_of(thread.kernel().scheduler().cores(), [&](const Core& core) {
+    return core.current != nullptr && &core.current->thread != &thread && core.current->thread.context.last_stop != 0;
+  });
+}
+
 bool is_still_polling(machine::Context& context, const Stop& stop) {
   const uint64_t place = stop.kind == Stop::Kind::kCounted ? context.registers.rip : 0;
   if (std::exchange(context.last_stop, place) != place || place == 0) {
@@ -152,7 +159,8 @@ void ModelledComputing::look_for_locks(Thread& thread, const Stop& stop) {
   }
   const machine::AddressSpace& memory = *thread.process().memory;
   if (uint32_t& length = thread.context.length_of_wait; has_found_lock_ || thread.context.wait != Wait::kNone) {
-    ++length;
+    // A lock that is held through a call is not held briefly, however soon this thread goes to sleep.
+    length += is_beside_interrupted_thread(thread) ? 1 : BriefBursts::kLongestShortWait + 1;
   } else if (length > 0) {
     brief_.note_end_of_wait(std::exchange(length, 0));
   }
