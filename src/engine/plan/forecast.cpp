@@ -79,7 +79,10 @@ double forecast(const PlanBasis& basis, const std::vector<PortPlace>& ports, con
       crew.add_worker(loads[from]);
       for (const auto& [to, lookahead] : lookaheads.from[from]) {
         if (share_of(from) == share_of(to)) {
-          workers.add(from - share.first_worker, to - share.first_worker, with_window(lookahead, to));
+          // A worker without guests is never busy for long, so the guests' workers have both of its hops as lookahead.
+          const int hops = basis.guests.workers[from].guests.empty() || basis.guests.workers[to].guests.empty() ? 2 : 1;
+          workers.add(from - share.first_worker, to - share.first_worker,
+                      std::max(with_window(lookahead, to), hops * lookahead.least()));
         } else {
           hosts.add(share_of(from), share_of(to), with_window(lookahead, to));
         }

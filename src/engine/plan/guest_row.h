@@ -13,6 +13,7 @@ struct Seat {
   network::Rank rank = 0;
   Duration gap_before{};  // To the seat before it in this row.
   double load = 0;
+  uint32_t kind = 0;
 };
 using Row = std::span<const Seat>;
 

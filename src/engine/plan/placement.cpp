@@ -45,13 +45,18 @@ class GuestPlacer {
  public:
   GuestPlacer(const scenario::Scenario& scenario, const network::GuestOrder& order, const Workload& workload,
               const PlanRequest& request)
-      : scenario_(scenario), order_(order), request_(request), workload_(workload), pool_(scenario, request) {
+      : scenario_(scenario),
+        order_(order),
+        request_(request),
+        workload_(workload),
+        pool_(scenario, request),
+        kinds_(kinds_of_guests(scenario)) {
     Duration gap{};
     for (network::Rank rank = 0; rank < order.guests.size(); ++rank) {
       const GuestId guest = order.guests[rank];
       gap = std::max(gap, order.gap_before[rank]);
       if (!pool_.pin_of(scenario.guests[guest])) {
-        free_seats_.push_back({rank, std::exchange(gap, 0ns), workload.of_guest(guest)});
+        free_seats_.push_back({rank, std::exchange(gap, 0ns), workload.of_guest(guest), kinds_[guest]});
       }
     }
     if (!free_seats_.empty()) {
@@ -254,6 +259,9 @@ class GuestPlacer {
     std::vector<double> capacities(takers.size());
     std::ranges::transform(takers, capacities.begin(), [&](uint32_t at) { return shares[at]; });
 
+    if (const std::optional<Seating> seated = dealt_among(selection.hosts, takers, capacities, seating)) {
+      return finish(selection, *seated, scenario_.window);
+    }
     double least_slowdown = kInfinite;
     Seating best;
     for (const auto& groups : free_groupings_) {
@@ -279,6 +287,31 @@ class GuestPlacer {
     return best.empty() ? std::nullopt : std::optional(finish(selection, best, scenario_.window));
   }
 
+  // Hosts that share a memory are as near each other as the workers of one, so their guests may be dealt too.
+  [[nodiscard]] std::optional<Seating> dealt_among(const std::vector<ChosenHost>& hosts,
+                                                   const std::vector<uint32_t>& takers,
+                                                   const std::vector<double>& capacities, Seating seating) const {
+    const auto would_deal = [&](const ChosenHost& host) {
+      return has_room_to_deal(free_seats_.size() / hosts.size(), host.quiet_cores);
+    };
+    if (hosts.size() < 2 || !share_a_memory(hosts, hosts.size()) || !is_flat(free_seats_) ||
+        !std::ranges::all_of(hosts, would_deal) ||
+        !are_kinds_uneven(share_out(free_groupings_.back(), capacities), takers.size())) {
+      return std::nullopt;
+    }
+    for (size_t taker = 0; const Hand& hand : deal_among_hosts(free_seats_, capacities)) {
+      std::ranges::for_each(hand, [&, host = takers[taker++]](const Seat& seat) { seating[seat.rank] = host; });
+    }
+    return seating;
+  }
+
+  [[nodiscard]] bool share_a_memory(const std::vector<ChosenHost>& hosts, size_t busy_hosts) const {
+    const auto is_here = [&](const ChosenHost& host) {
+      return request_.hosts[host.index].machine == request_.hosts[hosts.front().index].machine;
+    };
+    return busy_hosts == 1 || (busy_hosts <= cost::kMostHostsToShareMemory && std::ranges::all_of(hosts, is_here));
+  }
+
   static double waiting(const HostSelection& selection, cost::Coupling near, size_t hosts, Duration window) {
     near.lookahead += window;
     return cost::between_hosts(near, hosts, selection.round_trip);
@@ -291,7 +324,7 @@ class GuestPlacer {
       std::vector<Seat>& row = rows[seating[rank]];
       const auto gaps = order_.gap_before.begin();
       const Duration gap = row.empty() ? gaps[rank] : *std::max_element(gaps + row.back().rank + 1, gaps + rank + 1);
-      row.push_back({rank, gap, workload_.of_guest(order_.guests[rank])});
+      row.push_back({rank, gap, workload_.of_guest(order_.guests[rank]), kinds_[order_.guests[rank]]});
     }
     return rows;
   }
@@ -312,11 +345,7 @@ class GuestPlacer {
     const std::vector<ChosenHost>& hosts = selection.hosts;
     const auto rows = rows_of(seating, hosts.size());
     const size_t busy_hosts = std::ranges::count_if(rows, [](Row row) { return !row.empty(); });
-    const auto is_elsewhere = [&](const ChosenHost& host) {
-      return request_.hosts[host.index].machine != request_.hosts[hosts.front().index].machine;
-    };
-    const bool has_far_peers =
-        busy_hosts > cost::kMostHostsToShareMemory || (busy_hosts > 1 && std::ranges::any_of(hosts, is_elsewhere));
+    const bool has_far_peers = !share_a_memory(hosts, busy_hosts);
     GuestPlacement placement{.host_round_trip = selection.round_trip};
     for (size_t host = 0; host < hosts.size(); ++host) {
       if (!rows[host].empty()) {
@@ -339,7 +368,13 @@ class GuestPlacer {
     if (is_first_guess_for_one_host) {
       worker_rows = widened(std::move(worker_rows), row, share.crew());
     }
+    const auto dealt_workers =
+        share.has_far_peers ? std::nullopt : dealt(worker_rows, row, share.crew(), request_.guest_load.empty());
+    if (dealt_workers) {
+      worker_rows.assign(dealt_workers->hands.begin(), dealt_workers->hands.end());
+    }
     const Duration gap = coupling_of(worker_rows).lookahead;
+    worker_rows.resize(worker_rows.size() + (dealt_workers ? dealt_workers->for_ports : 0));
     if (cost::is_tight(gap) && worker_rows.size() > share.host.quiet_cores) {
       share.host.cores = share.host.quiet_cores;
     }
@@ -361,6 +396,7 @@ class GuestPlacer {
   const PlanRequest& request_;
   const Workload& workload_;
   HostPool pool_;
+  std::vector<uint32_t> kinds_;   // By guest.
   std::vector<Seat> free_seats_;  // Of the guests that are not pinned.
   std::vector<std::vector<Row>> free_groupings_;
 };

@@ -28,6 +28,7 @@ struct Cuts {
 };
 
 Cuts rated(const PlanBasis& basis, Cuts cuts) {
+  drop_empty_workers(cuts.guests, cuts.ports);
   const PlanBasis its{basis.scenario, basis.turns, basis.workload, cuts.guests};
   cuts.lookahead = find_lookaheads(its, cuts.ports);
   cuts.slowdown = forecast(its, cuts.ports, cuts.lookahead);

@@ -39,4 +39,24 @@ void set_shared_ports_apart(GuestPlacement& guests, std::vector<PortPlace>& port
   }
 }
 
+void drop_empty_workers(GuestPlacement& guests, std::vector<PortPlace>& ports) {
+  std::vector<WorkerSummary> before = std::exchange(guests.workers, {});
+  const std::vector<bool> has_shared_ports = have_shared_ports(before.size(), ports);
+  std::vector<WorkerId> new_id(before.size());
+  for (GuestPlacement::Share& share : guests.shares) {
+    for (WorkerId old = std::exchange(share.first_worker, guests.workers.size()); old < share.end_worker; ++old) {
+      if (has_shared_ports[old] || !before[old].guests.empty()) {
+        new_id[old] = guests.workers.size();
+        guests.workers.push_back(std::move(before[old]));
+      }
+    }
+    share.end_worker = guests.workers.size();
+  }
+  for (PortPlace& port : ports) {
+    if (port.worker != kNoWorker) {
+      port.worker = new_id[port.worker];
+    }
+  }
+}
+
 }  // namespace simclock::engine

@@ -13,6 +13,9 @@ namespace simclock::engine {
 // other in every few microseconds, however large the window. Shared ports that are by themselves wait only for guests.
 void set_shared_ports_apart(GuestPlacement& guests, std::vector<PortPlace>& ports);
 
+// Drops the workers that have neither guests nor ports, and numbers the rest anew.
+void drop_empty_workers(GuestPlacement& guests, std::vector<PortPlace>& ports);
+
 // By worker.
 std::vector<bool> have_shared_ports(size_t worker_count, const std::vector<PortPlace>& ports);
 

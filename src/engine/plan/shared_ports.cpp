@@ -198,6 +198,11 @@ class SharedPortPlacer {
     std::vector<PortGroup> groups = groups_of(region, loads, worker_of, guests_.worker_gap, price);
     // In this order each worker gets one part of the network, and a packet seldom changes worker.
     std::ranges::stable_sort(groups, {}, [&](const PortGroup& group) { return nearest_[group.items.front()]; });
+    // Workers without guests are there to take them all.
+    const auto has_guests = [&](size_t at) { return !guests_.workers[share.first_worker + at].guests.empty(); };
+    for (size_t at = 0; at < loads.size() && !has_guests(loads.size() - 1); ++at) {
+      loads[at] += has_guests(at) ? 2 * load_of(region) : 0;
+    }
     deal_out(groups, std::move(loads));
     for (const PortGroup& group : groups) {
       std::ranges::for_each(group.items,

@@ -7,6 +7,9 @@
 namespace simclock::engine {
 namespace {
 
+// Finer cuts than these have less lookahead.
+constexpr size_t kEnoughGroups = 8;
+
 cost::Crew crew_of(const std::vector<Row>& workers, cost::Crew host) {
   for (const Row worker : workers) {
     host.add_worker(load_of(worker));
@@ -76,8 +79,6 @@ std::vector<Row> split_among_workers(Row row, const cost::Crew& host) {
 std::vector<Row> widened(std::vector<Row> workers, Row row, const cost::Crew& host) {
   // Few of a store's guests compute in the same microseconds, so more gain next to nothing.
   constexpr size_t kWidest = 16;
-  // Finer cuts than these have less lookahead.
-  constexpr size_t kEnoughGroups = 8;
   const size_t wanted = std::min({kWidest, row.size() / 2, size_t{host.quiet_cores}});
   if (row.size() < cost::kGuestsWorthAWideStart || workers.size() >= wanted) {
     return workers;
@@ -89,6 +90,37 @@ std::vector<Row> widened(std::vector<Row> workers, Row row, const cost::Crew& ho
     }
   }
   return workers;
+}
+
+bool has_room_to_deal(size_t guests, size_t cores) {
+  // With fewer, the ports' worker takes too large a part of them.
+  constexpr size_t kLeastCores = 6;
+  return guests >= cost::kGuestsWorthAWideStart && cores >= kLeastCores;
+}
+
+// Guests of one rack that are on several workers share its ports. A worker that had those and guests too would hold the
+// others to half of the lookahead whenever it was busy, so the ports get workers of their own.
+std::optional<DealtWorkers> dealt(const std::vector<Row>& workers, Row row, const cost::Crew& host,
+                                  bool is_first_guess) {
+  // Ports take an eighth of the time when bulk data moves.
+  constexpr size_t kCoresForAPortWorker = 8;
+  // A large host's agent has a store's checkpoints and files to write meanwhile.
+  const size_t for_workers = std::min(host.quiet_cores, host.cores - host.cores / 16 * 2);
+  const size_t cores = std::min(is_first_guess ? row.size() / 2 : workers.size(), for_workers);
+  if (!has_room_to_deal(row.size(), cores) || !is_flat(row)) {
+    return std::nullopt;
+  }
+  const auto [least, widest] = std::ranges::minmax(row.subspan(1), {}, &Seat::gap_before);
+  const bool splits_racks = coupling_of(workers).lookahead < widest.gap_before;
+  // Being wider is no reason by itself, unless the racks are too few.
+  const size_t alike = std::max(workers.size(), std::min(cores, kEnoughGroups) - 1);
+  if (!splits_racks && !are_kinds_uneven(workers, alike)) {
+    return std::nullopt;
+  }
+  // Guests that are all equally far apart are on one router, or each on its own.
+  const bool shares_ports = least.gap_before < widest.gap_before;
+  const size_t for_ports = shares_ports ? (cores + kCoresForAPortWorker / 2) / kCoresForAPortWorker : 0;
+  return DealtWorkers{deal_among_workers(row, cores - for_ports), for_ports};
 }
 
 }  // namespace simclock::engine

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
-#include "engine/plan/guest_row.h"
+#include "engine/plan/flat_split.h"
 
 namespace simclock::engine {
 
@@ -15,5 +16,17 @@ std::vector<Row> split_among_workers(Row row, const cost::Crew& host);
 // For guests whose load is not known yet. Too many workers cost a few tenths until that is measured, and too few cost
 // several times over, in a phase that may end before a move can be made.
 std::vector<Row> widened(std::vector<Row> workers, Row row, const cost::Crew& host);
+
+// Whether a host with these is large enough for dealing to pay.
+bool has_room_to_deal(size_t guests, size_t cores);
+
+struct DealtWorkers {
+  std::vector<Hand> hands;
+  size_t for_ports = 0;  // Further workers, without guests.
+};
+
+// In place of `workers`, if dealing the guests would be better. With no loads to go by, that takes all quiet cores.
+std::optional<DealtWorkers> dealt(const std::vector<Row>& workers, Row row, const cost::Crew& host,
+                                  bool is_first_guess);
 
 }  // namespace simclock::engine

@@ -9,8 +9,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <limits>
 #include <memory>
+#include <utility>
 
 #include "base/error.h"
 #include "engine/sync/tree_shape.h"
@@ -101,42 +101,65 @@ void Exchange::listen_as(WorkerId worker, const Lookaheads& lookaheads) {
 
 void Exchange::publish_clock(WorkerId worker, Instant clock) {
   boards_[worker].clock.store(clock);
-  // Everybody is waiting for this one, so it makes one system call at most.
-  wake_sleepers(worker, 1);
-  wake_the_stirred();
+  wake_after_showing(worker);
 }
 
 void Exchange::publish_quiet(WorkerId worker, Instant until, Stamp seen) {
   boards_[worker].quiet_until.store(until, std::memory_order_release);
   boards_[worker].stamp_seen.store(seen);
-  wake_sleepers(worker, 1);
-  wake_the_stirred();
+  wake_after_showing(worker);
 }
 
-// Not done as each packet is sent, since it must follow a fence.
-void Exchange::wake_the_stirred() {
-  if (header_->resting_sleepers.load() == 0) {
+// Receivers are not woken as each packet is sent, since that must follow a fence.
+void Exchange::wake_after_showing(WorkerId worker) {
+  const bool may_have_stirred =
+      std::exchange(packets_announced_, packets_stamped_) != packets_stamped_ && header_->resting_sleepers.load() != 0;
+  if (!may_have_stirred && boards_[worker].sleepers.load() == 0) {
     return;
   }
   for (LocalIndex local = 0; local < relay(); ++local) {
-    if (auto& wakes = desks_[local].wakes_for_packets; wakes.load() && is_stirred(local) && wakes.exchange(false)) {
-      call(local);
+    if ((desks_[local].asleep_on.load() == worker && has_waited_enough(local)) ||
+        (may_have_stirred && is_stirred_in_sleep(local))) {
+      // The last helper looks at the flag after it has withdrawn, so one of the two sees the other.
+      header_->wants_help.store(true);
+      if (header_->helpers.load() == 0) {
+        help_to_wake();
+      }
+      return;
     }
   }
 }
 
-void Exchange::wake_sleepers(WorkerId worker, int most) {
-  if (boards_[worker].sleepers.load() == 0) {
-    return;
-  }
-  for (LocalIndex local = 0; local < relay() && most > 0; ++local) {
-    Desk& desk = desks_[local];
-    if (WorkerId awaited = worker; desk.asleep_on.load() == worker &&
-                                   has_shown({worker, desk.wake_at.load(), desk.wakes_at_quiet.load()}) &&
-                                   desk.asleep_on.compare_exchange_strong(awaited, kNoWorker)) {
-      call(local);
-      // One that must queue for a core could not pass the word on in time.
-      most -= core_scheduler().is_seated(local) ? 1 : 0;
+bool Exchange::has_waited_enough(LocalIndex local) const {
+  const Desk& desk = desks_[local];
+  const WorkerId awaited = desk.asleep_on.load();
+  return awaited != kNoWorker && has_shown({awaited, desk.wake_at.load(), desk.wakes_at_quiet.load()});
+}
+
+bool Exchange::is_stirred_in_sleep(LocalIndex local) const {
+  return desks_[local].wakes_for_packets.load() && desks_[local].asleep_on.load() != kNoWorker && is_stirred(local);
+}
+
+// All may be waiting for the caller, so it makes one system call, and leaves the rest to helpers and to that sleeper.
+void Exchange::wake_one() {
+  const auto next_due = [&](LocalIndex local) {
+    while (local < relay() && !has_waited_enough(local) && !is_stirred_in_sleep(local)) {
+      ++local;
+    }
+    return local;
+  };
+  for (LocalIndex next = next_due(0); next < relay();) {
+    const LocalIndex local = std::exchange(next, next_due(next + 1));
+    if (next < relay()) {
+      header_->wants_help.store(true);
+    }
+    if (desks_[local].asleep_on.exchange(kNoWorker) == kNoWorker) {
+      continue;
+    }
+    call(local);
+    // One that must queue for a core could not pass the word on in time.
+    if (core_scheduler().is_seated(local)) {
+      return;
     }
   }
 }
@@ -221,10 +244,10 @@ void Exchange::sleep(LocalIndex local, uint32_t seen, const Awaited& awaited, bo
   Desk& desk = desks_[local];
   desk.wake_at.store(awaited.clock);
   desk.wakes_at_quiet.store(awaited.or_quiet);
+  desk.wakes_for_packets.store(rests);
   desk.asleep_on.store(worker);
   ++boards_[worker].sleepers;
   if (rests) {
-    desk.wakes_for_packets.store(true);
     ++header_->resting_sleepers;
   }
   core_scheduler().sleep(
@@ -233,11 +256,11 @@ void Exchange::sleep(LocalIndex local, uint32_t seen, const Awaited& awaited, bo
       [&] { desk.beat(); });
   if (rests) {
     --header_->resting_sleepers;
-    desk.wakes_for_packets.store(false);
   }
   --boards_[worker].sleepers;
   desk.asleep_on.store(kNoWorker);
-  wake_sleepers(worker, std::numeric_limits<int>::max());
+  while (header_->helpers.load() == 0 && help_to_wake()) {
+  }
 }
 
 void Exchange::back_off(uint32_t attempt) {

@@ -137,6 +137,23 @@ class Exchange {
   // on a promise to be quiet is also woken by a packet, since until it has renewed that, its old clock holds all back.
   void sleep(LocalIndex local, uint32_t seen, const Awaited& awaited, bool rests);
 
+  // Waking a sleeper takes the caller about 20 µs, for which all may be waiting. So a worker that spins with nothing to
+  // do offers to do it for the others, and must then call help_to_wake() as it spins.
+  void offer_help() { ++header_->helpers; }
+  // Returns whether there was anything to do.
+  bool help_to_wake() {
+    const bool is_wanted = header_->wants_help.load() && header_->wants_help.exchange(false);
+    if (is_wanted) {
+      wake_one();
+    }
+    return is_wanted;
+  }
+  void withdraw_help() {
+    if (--header_->helpers == 0) {
+      help_to_wake();
+    }
+  }
+
   // Sends a packet, calling `while_full` for as long as there is no room. That must empty the sender's own rings, or
   // two senders could wait for each other.
   template <class WhileFull>
@@ -172,14 +189,18 @@ class Exchange {
     std::atomic<Instant> idle_until{kNotStarted};
     std::atomic<uint32_t> news_version{0};
     std::atomic<uint32_t> resting_sleepers{0};
-    SightingBoard sightings;
+    alignas(kCacheLine) std::atomic<uint32_t> helpers{0};
+    alignas(kCacheLine) std::atomic<bool> wants_help{false};
+    alignas(kCacheLine) SightingBoard sightings;
   };
 
   Stamp next_stamp(LocalIndex from) { return ++packets_stamped_ * (relay() + 1) + from; }
   static size_t memory_size(size_t workers, size_t local_count);
-  // Of those whose wait for `worker` is over. Each of them helps to wake the rest.
-  void wake_sleepers(WorkerId worker, int most);
-  void wake_the_stirred();
+  void wake_after_showing(WorkerId worker);
+  // The two reasons to wake a sleeper.
+  [[nodiscard]] bool has_waited_enough(LocalIndex local) const;
+  [[nodiscard]] bool is_stirred_in_sleep(LocalIndex local) const;
+  void wake_one();
   // The sender may hold the only core.
   void call_urgently(LocalIndex local_index);
   static void back_off(uint32_t attempt);
@@ -192,6 +213,7 @@ class Exchange {
   bool hears_all_directly_;
   bool relay_has_core_ = false;
   uint64_t packets_stamped_ = 0;
+  uint64_t packets_announced_ = 0;  // Their receivers have been woken.
   Header* header_;
   ClockBoard* boards_;
   Desk* desks_;

@@ -69,6 +69,12 @@ class Pacer {
   void wait_for_call();
 
  private:
+  enum class Manner : uint8_t {
+    kPressing,
+    kResting,  // On its promise to be quiet.
+    kDozing,   // The same, with its turn so far off that it may as well sleep.
+  };
+
   struct Peer {
     WorkerId worker;
     Lookahead lookahead;
@@ -81,7 +87,7 @@ class Pacer {
   void call_relay();
   void promise_quiet(Instant clock, Instant until);
   // A sleeper is woken only at `sleep_until`.
-  void wait(const Awaited& awaited, Instant sleep_until, bool rests = false);
+  void wait(const Awaited& awaited, Instant sleep_until, Manner manner = Manner::kPressing);
 
   Exchange& exchange_;
   WorkerId worker_;
@@ -90,6 +96,7 @@ class Pacer {
   CoreScheduler core_scheduler_;
   Grid grid_;
   Duration foresight_;
+  bool has_shared_ports_;
   std::vector<Peer> peers_;
   std::optional<QuietHorizon> quiet_;  // The host tree carries only clocks, and a window's grid promises more.
   Duration least_inbound_ = kForever;

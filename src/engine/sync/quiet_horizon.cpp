@@ -78,14 +78,28 @@ Awaited QuietHorizon::hindmost() const {
   return peer.to_promise(peer.promise() + 1ns);
 }
 
-std::optional<Awaited> QuietHorizon::last_in_the_way(Instant wanted) const {
+const QuietHorizon::Peer* QuietHorizon::last_short_of(Instant wanted) const {
   const Peer* last = nullptr;
   for (const Peer& peer : peers_) {
     if (peer.promise() < wanted && (last == nullptr || peer.promise() > last->promise())) {
       last = &peer;
     }
   }
+  return last;
+}
+
+std::optional<Awaited> QuietHorizon::last_in_the_way(Instant wanted) const {
+  const Peer* last = last_short_of(wanted);
   return last != nullptr ? std::optional(last->to_promise(wanted)) : std::nullopt;
+}
+
+// That one may have more to do just before `wanted`, so it need come only halfway.
+std::optional<Awaited> QuietHorizon::turns_before(Instant wanted, size_t turns) const {
+  const Peer* peer = last_short_of(wanted);
+  while (peer != nullptr && --turns > 0) {
+    peer = last_short_of(peer->promise());
+  }
+  return peer != nullptr ? std::optional(peer->to_promise(wanted - (wanted - peer->promise()) / 2)) : std::nullopt;
 }
 
 }  // namespace simclock::engine

@@ -31,6 +31,8 @@ class QuietHorizon {
   // Of those that keep the horizon short of `wanted`, the one that is likely to be the last to stop doing so. Idle
   // workers so form a queue, in which each is stirred only as its own turn comes near.
   [[nodiscard]] std::optional<Awaited> last_in_the_way(Instant wanted) const;
+  // If at least `turns` of them do, what one will show when about that many are left.
+  [[nodiscard]] std::optional<Awaited> turns_before(Instant wanted, size_t turns) const;
 
  private:
   struct Peer {
@@ -46,6 +48,9 @@ class QuietHorizon {
     [[nodiscard]] Instant promise() const;
     [[nodiscard]] Awaited to_promise(Instant wanted) const;
   };
+
+  // Null if there is none.
+  [[nodiscard]] const Peer* last_short_of(Instant wanted) const;
 
   Exchange& exchange_;
   const std::atomic<Stamp>& stamp_;

@@ -236,6 +236,33 @@ TEST_P(SplitRacks, GiveTheSameResultIfAWindowSetsTheirPortsApart) {
   std::filesystem::remove_all(folder);
 }
 
+// Gaps that are long in real time too let the workers doze.
+TEST_P(SplitRacks, GiveTheSameResultIfTheirGuestsAreDealt) {
+  Sketch sketch{{.duration = 400ms, .seed = GetParam()}};
+  const std::array spines{sketch.router(), sketch.router()};
+  for (int rack = 0; rack < 3; ++rack) {
+    const auto leaf = sketch.router();
+    std::ranges::for_each(spines, [&](auto spine) { sketch.link(leaf, spine); });
+    for (int guest = 0; guest < 8; ++guest) {
+      chatter(sketch.guest(leaf), 10ms * (1 + GetParam()), 350ms);
+    }
+  }
+  Plan plan = Planner(sketch.scenario).plan({.hosts = std::vector<HostOffer>(1, {.cores = 8})});
+  ASSERT_EQ(plan.workers.size(), 8);
+  ASSERT_TRUE(plan.workers.back().guests.empty());
+  const Plan alone = plan_for(sketch.scenario, 1, 1);
+  const Outcome expected = TestCluster(sketch.scenario, alone).finish();
+  const std::filesystem::path folder = ::testing::TempDir() + "simclock-dealt-" + std::to_string(getpid());
+  for (const auto& [first, second] : {std::pair(plan, alone), std::pair(alone, plan)}) {
+    TestCluster cluster(sketch.scenario, first, std::nullopt, kStart + 200ms);
+    const std::optional<RestorePoint> point = cluster.checkpoint(kStart + 200ms, folder);
+    ASSERT_TRUE(point);
+    EXPECT_EQ(cluster.finish(), expected);
+    EXPECT_EQ(TestCluster(sketch.scenario, second, point).finish(), expected);
+    std::filesystem::remove_all(folder);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, SplitRacks, ::testing::Range<uint64_t>(0, 6));
 
 // Racks whose links to the spines are slow, lossy and changing, so that packets queue and are held there.

@@ -118,6 +118,36 @@ TEST_F(QuietWorkers, ThatOnlyComputeHaveLongRounds) {
   EXPECT_EQ(pacers_[0].next_showing(kStart + 1ms, 15us), kStart + 1ms + 15us);
 }
 
+TEST_F(QuietWorkers, AreToldOfTheirTurnSomeTurnsAhead) {
+  rest(1, 4ms);
+  rest(2, 7ms);
+  QuietHorizon quiet(exchange_, layout_.lookahead, 0);
+  quiet.look(kStart, kStart + 8ms, 0);
+  const Awaited early = quiet.turns_before(kStart + 8ms + 20us, 2).value();
+  EXPECT_EQ(early.worker, 1);
+  EXPECT_EQ(early.clock, kStart + 6ms);
+  EXPECT_FALSE(quiet.turns_before(kStart + 8ms, 3));
+  EXPECT_FALSE(quiet.turns_before(kStart + 5ms, 2));
+}
+
+TEST_F(QuietWorkers, LeaveTheWakingToAHelperForAsLongAsThereIsOne) {
+  const auto lie_down = [&](WorkerId worker, Duration until) {
+    exchange_.desk(worker).wake_at = kStart + until;
+    exchange_.desk(worker).asleep_on = 0;
+    ++exchange_.board(0).sleepers;
+  };
+  lie_down(1, 1ms);
+  lie_down(2, 2ms);
+  exchange_.offer_help();
+  pacers_[0].publish(kStart + 1ms);
+  EXPECT_EQ(exchange_.desk(1).calls, 0);
+  exchange_.withdraw_help();
+  EXPECT_EQ(exchange_.desk(1).calls, 1);
+  EXPECT_EQ(exchange_.desk(2).calls, 0);
+  pacers_[0].publish(kStart + 2ms);
+  EXPECT_EQ(exchange_.desk(2).calls, 1);
+}
+
 TEST(SpinBudget, OutlastsOneStallButNotManyLongWaits) {
   SpinBudget budget;
   const WallTime now{1s};

@@ -5,7 +5,9 @@
 #include <set>
 
 #include "base/random.h"
+#include "base/serialize.h"
 #include "engine/plan/cost_model.h"
+#include "engine/plan/plan_layout.h"
 #include "guest/guest.h"
 #include "network/guest_order.h"
 #include "unit/network/sketch.h"
@@ -81,6 +83,88 @@ TEST(Planner, StartsWideOnQuietCoresAndThenGoesByTheLoad) {
   EXPECT_EQ(planner.plan(request).workers.size(), 4);
   request.hosts[0].busy_cores = 32;
   EXPECT_EQ(planner.plan(request).workers.size(), 1);
+}
+
+// Servers in ten racks, and on one more leaf 4 loaders and then the clients.
+Sketch store_in_racks(int servers, int clients) {
+  Sketch sketch;
+  const std::array spines{sketch.router(), sketch.router(), sketch.router(), sketch.router()};
+  std::vector<scenario::RouterId> leaves;
+  for (int leaf = 0; leaf < 11; ++leaf) {
+    leaves.push_back(sketch.router());
+    std::ranges::for_each(spines, [&](auto spine) { sketch.link(leaves.back(), spine); });
+  }
+  for (int guest = 0; guest < servers + 4 + clients; ++guest) {
+    scenario::Guest& added = sketch.guest(leaves[guest < servers ? guest % 10 : 10]);
+    added.group = guest < servers ? "server" : guest < servers + 4 ? "loader" : "client";
+    added.processes = {{.arguments = {added.group}}};
+  }
+  return sketch;
+}
+
+// The most that any worker has.
+ptrdiff_t most_of(std::string_view group, const Sketch& sketch, const Plan& plan) {
+  ptrdiff_t most = 0;
+  for (const WorkerSummary& worker : plan.workers) {
+    most = std::max(most, std::ranges::count(worker.guests, group, [&](GuestId guest) -> std::string_view {
+                      return sketch.scenario.guests[guest].group;
+                    }));
+  }
+  return most;
+}
+
+TEST(Planner, DealsEachKindOfAStoresGuestsAmongTheCoresOfOneMachine) {
+  const Sketch sketch = store_in_racks(600, 600);
+  for (const size_t count : {1, 2}) {
+    const Plan plan = Planner(sketch.scenario).plan({.hosts = std::vector<HostOffer>(count, {.cores = 32})});
+    EXPECT_EQ(plan.workers.size(), 28);
+    EXPECT_EQ(hosts_used(plan).size(), count);
+    EXPECT_LE(most_of("server", sketch, plan), 26);
+    EXPECT_LE(most_of("client", sketch, plan), 26);
+    EXPECT_EQ(most_of("loader", sketch, plan), 1);
+    const std::vector<network::Rank> ranks = network::order_guests(sketch.scenario).ranks;
+    for (const WorkerSummary& worker : plan.workers) {
+      std::set<uint32_t> slots;
+      std::ranges::for_each(worker.guests, [&](GuestId guest) { slots.insert(ranks[guest] % guest::kSlotCount); });
+      EXPECT_EQ(slots.size(), worker.guests.size());
+    }
+  }
+}
+
+TEST(Planner, KeepsTheWholeLookaheadBetweenGuestsOfSplitRacks) {
+  const Sketch sketch = store_in_racks(120, 120);
+  for (const size_t count : {1, 2}) {
+    const Plan plan = Planner(sketch.scenario).plan({.hosts = std::vector<HostOffer>(count, {.cores = 32})});
+    const Lookaheads lookaheads = decode<PlanLayout>(plan.details).lookahead;
+    for (WorkerId from = 0; from < plan.workers.size(); ++from) {
+      for (const auto& [to, lookahead] : lookaheads.from[from]) {
+        const bool is_between_guests = !plan.workers[from].guests.empty() && !plan.workers[to].guests.empty();
+        EXPECT_GE(lookahead.least(), is_between_guests ? 20us : 10us) << from << " to " << to;
+      }
+    }
+  }
+}
+
+TEST(Planner, DealsFewOthersToTheWorkerOfAGuestThatIsMeasuredToBeBusy) {
+  const Sketch sketch = store_in_racks(120, 120);
+  PlanRequest request = hosts(1, 32);
+  request.guest_load.assign(sketch.scenario.guests.size(), 1);
+  request.guest_load[7] = 40;
+  const Plan plan = Planner(sketch.scenario).plan(request);
+  for (const WorkerSummary& worker : plan.workers) {
+    EXPECT_LE(worker.guests.size(), std::ranges::count(worker.guests, 7) == 1 ? 12 : 45);
+  }
+  EXPECT_EQ(most_of("loader", sketch, plan), 1);
+}
+
+TEST(Planner, KeepsRacksWholeIfTheirGroupsRunTheSameCommands) {
+  Sketch sketch;
+  for (const auto edge : sketch.fat_tree(8)) {
+    for (int guest = 0; guest < 4; ++guest) {
+      sketch.guest(edge).group = sketch.scenario.guests.size() < 64 ? "first" : "second";
+    }
+  }
+  EXPECT_GE(Planner(sketch.scenario).plan(hosts(1, 8)).lookahead_between_workers, 24us);
 }
 
 TEST(Planner, CutsAtTheLongLinks) {
