@@ -57,4 +57,4 @@ With inheritance put back into `greet`, 3 of 300 seeds fail.
 
 ## What is still believed
 
-A wrong flag, a disk with a named rack that is moved or restored elsewhere without a word, and an old file that the user gives to `resume --cluster` for an empty disk.
+A wrong flag, a disk with a named rack that is moved or cloned block by block without a word, and an old file that the user gives to `resume --cluster` for an empty disk.
