@@ -72,6 +72,9 @@ Duration collect(Process& process) {
   return process.kernel().cost_of(&Profile::page_touched, take_unpaid(process.pages, pages));
 }
 
+// At the first instant of the grid that is later than that one.
+void count_after(Process& process, Instant instant);
+
 void count_now(Process& process) {
   process.memory->count_pages();
   ++process.kernel().chores.page_counts;
@@ -79,6 +82,10 @@ void count_now(Process& process) {
   process.pages.ran_when_counted = process.pages.ran;
   if (process.page_count) {
     process.page_count->cancel();
+  }
+  // It may touch any amount before its next count is due, and then sleep for ever.
+  if (has_memory_limit(process.kernel())) {
+    count_after(process, process.kernel().now() + kLongestWaitUnderALimit);
   }
 }
 
@@ -121,11 +128,23 @@ class PutOffCount final : public Timer {
       count_everywhere(process_);
       owe_for_pages_found(process_, process_.pages.ran);
       process_.pages.next_attention = {};
+      // It needs no further count until it runs.
+      if (has_memory_limit(process_.kernel())) {
+        cancel();
+        process_.pages.overdue = process_.kernel().now();
+      }
     }
   }
 
   Process& process_;
 };
+
+void count_after(Process& process, Instant instant) {
+  if (!process.page_count) {
+    process.page_count = std::make_unique<PutOffCount>(process);
+  }
+  process.page_count->set(instant - instant.time_since_epoch() % kCountingGrid + kCountingGrid);
+}
 
 // A count takes several lookaheads of a data centre, so every worker waits for it. Those of servers that mostly wait
 // are therefore made at the same instants in all guests, and so side by side. See
@@ -138,11 +157,8 @@ bool put_off_count(Process& process, Duration least_gap) {
   if (account.last_count == 0ns || passed < least_gap || ran > passed / kShareOfAWaiter || has_memory_limit(kernel)) {
     return false;
   }
-  if (!process.page_count) {
-    process.page_count = std::make_unique<PutOffCount>(process);
-  }
-  if (process.page_count->deadline() == kNever) {
-    process.page_count->set(kernel.now() - kernel.now().time_since_epoch() % kCountingGrid + kCountingGrid);
+  if (!process.page_count || process.page_count->deadline() == kNever) {
+    count_after(process, kernel.now());
     // If it gets busy meanwhile, it is counted after all.
     account.everywhere.due = std::max(account.everywhere.due, account.ran + ran / 2);
   }
