@@ -5,8 +5,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <map>
+#include <numeric>
+#include <set>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
@@ -90,6 +93,53 @@ bool is_shown(const std::string& path, uint32_t mode) {
   return S_ISDIR(mode) ? !is_agents_runs(path) : S_ISLNK(mode) || (S_ISREG(mode) && !among_logs);
 }
 
+std::string twins_at(const std::string& path) {
+  const auto may_have_twins = [](const std::string& file, const struct stat& status) {
+    return S_ISREG(status.st_mode) && status.st_nlink > 1 && (status.st_mode & S_IXUSR) == 0 &&
+           is_shown(file, status.st_mode);
+  };
+  const struct stat own = status_if_offered(path);
+  const fs::path folder = S_ISDIR(own.st_mode) ? fs::path(path) : fs::path(path).parent_path();
+  if ((!S_ISDIR(own.st_mode) && !may_have_twins(path, own)) || access(folder.c_str(), R_OK | X_OK) != 0) {
+    return {};
+  }
+  const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir(folder.c_str()), closedir);
+  if (!listing) {
+    throw_errno("list " + folder.native());
+  }
+  std::map<ino_t, std::set<std::string>> by_inode;
+  while (const dirent* entry = readdir(listing.get())) {
+    by_inode[entry->d_ino].insert(entry->d_name);
+  }
+  std::set<std::string> groups;
+  for (const auto& [inode, names] : by_inode) {
+    if (names.size() < 2 || (!S_ISDIR(own.st_mode) && !names.contains(fs::path(path).filename()))) {
+      continue;
+    }
+    // Some file systems list one number for many files, and a mount hides the name that it lies on.
+    std::map<std::pair<dev_t, ino_t>, std::string> by_file;
+    for (const std::string& name : names) {
+      if (const struct stat status = status_if_offered(folder / name); may_have_twins(folder / name, status)) {
+        by_file[{status.st_dev, status.st_ino}].append(name).push_back('\0');
+      }
+    }
+    for (const auto& [file, group] : by_file) {
+      if (listed_entries(group).size() > 1 && (S_ISDIR(own.st_mode) || file == std::pair(own.st_dev, own.st_ino))) {
+        groups.insert(group + '/');
+      }
+    }
+  }
+  return std::accumulate(groups.begin(), groups.end(), std::string());
+}
+
+std::vector<std::vector<std::string_view>> groups_in(std::string_view twins) {
+  std::vector<std::vector<std::string_view>> groups;
+  for (size_t end = 0; (end = twins.find('/')) != std::string_view::npos; twins.remove_prefix(end + 1)) {
+    groups.push_back(listed_entries(twins.substr(0, end)));
+  }
+  return groups;
+}
+
 Duration host_file_time(int64_t epoch_seconds) {
   return std::max<Duration>(std::chrono::seconds(epoch_seconds) - 24h, 0s);
 }
@@ -125,6 +175,8 @@ uint64_t hash_of_answer(std::string_view question, int64_t epoch_seconds) {
       return S_ISLNK(status.st_mode) ? hash64(as_view(fs::read_symlink(path).native())) : 0;
     case Sighting::Kind::kListing:
       return S_ISDIR(status.st_mode) ? hash64(as_view(listing_of(path))) : 0;
+    case Sighting::Kind::kTwins:
+      return hash64(as_view(twins_at(path)));
     default:
       return S_ISREG(status.st_mode) ? hash64(as_view(checksum_of(path, host_file_time(epoch_seconds)))) : 0;
   }

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -13,6 +14,12 @@ namespace simclock::guest {
 
 // Whether guests find anything at this path, which has a file of that mode. The permissions may be left out.
 bool is_shown(const std::string& path, uint32_t mode);
+
+// The hard links that guests see: names in one folder for one file that is no program. Links between folders are left
+// out, as backups, caches and builds leave those on some hosts only. For a folder it gives all such groups, and for a
+// file its own. Each name ends with a zero, and each group with a slash. Both are in order.
+std::string twins_at(const std::string& path);
+std::vector<std::vector<std::string_view>> groups_in(std::string_view twins);
 
 // When each was last modified, in a scenario with that `epoch`.
 Duration host_file_time(int64_t epoch_seconds);

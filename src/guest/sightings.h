@@ -24,6 +24,7 @@ struct Sighting {
     kLink = 1,      // The target.
     kListing = 2,   // For each entry, by name: a DT_ byte, the name and a zero. kClosed if it may not be listed.
     kContents = 3,  // The 8 bytes of its checksum, or kClosed.
+    kTwins = 6,     // See twins_at.
     // These are never logged.
     kBlockSums = 4,
     kSentAs = 5,      // The ContentId of a large file of the scenario.

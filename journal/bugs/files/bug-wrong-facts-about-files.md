@@ -1,6 +1,6 @@
 # Guests were told wrong facts about files
 
-The hard links are open, and so are the cases at the end.
+Hard links between folders are open, and so are the cases at the end.
 
 **How it showed.** In a process guest, with no warning:
 
@@ -32,7 +32,13 @@ are sent one by one. So either results would depend on placement, or hosts would
 We then built it for process guests, with the host's inode number and count of links, and the test passed. One scenario on the same bytes gave three digests: as it was, after a link was made
 outside the guest's sight, and after the file was replaced by a copy. Without the change it gave one. A made-up inode number would hide the third but not the second, so it was dropped.
 
-**Tests.** `test_file_facts_beside_linux.py`, where that of hard links is an expected failure; `conformance.memory.resident_pages`, `conformance.files.open_names` and
+**Links within one folder were then built.** They need no search and no count from the host: the folder's own listing shows them, and hosts compare that answer like any other. A backup by `cp -al` changes nothing.
+Programs and the host's packages are left out, since a copy of `/opt` without `rsync -H` would otherwise bar a host that works today. Two wider rules were weighed:
+
+- Searching upwards until all names are found. Cargo links each program into a second folder, and `scp` does not, so the commonest way to deploy would make hosts differ. A link into a cache would cost a walk of the whole home folder.
+- Knowing a file by the first name under which the guest met it. The answer then depends on the guest's history, so hosts have no common question to compare, and the count of links is still unknown.
+
+**Tests.** `test_file_facts_beside_linux.py`, where that of hard links between folders is an expected failure; `conformance.memory.resident_pages`, `conformance.files.open_names` and
 `conformance.files.holes`. `test_random_uses_of_a_mapped_file_repeat_and_hide_no_data_in_holes` draws calls on a failing disk through two kills and a restore.
 
 **Tries at breaking:** by a tester of the fix, model-run. Twenty-two cases of names, locks, holes, residency and counters ran beside a VM, with `cp` and `tar` of a sparse, mapped file.

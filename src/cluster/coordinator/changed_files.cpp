@@ -14,7 +14,7 @@ namespace {
 std::vector<std::string> questions_in(const Fingerprints& answers) {
   std::vector<std::string> questions;
   for (const auto& [question, answer] : answers) {
-    if (question.find_first_of("0123") == 0) {
+    if (question.find_first_of("01236") == 0) {
       questions.push_back(question);
     }
   }

@@ -46,6 +46,8 @@ std::string describe_status(std::string_view answer) {
     how = describe_status(first) + ", or " + describe_status(second.answer);
   } else if (second.kind == Sighting::Kind::kLink) {
     how = "where it leads";
+  } else if (second.kind == Sighting::Kind::kTwins) {
+    how = "which names are hard links of one file";
   } else if (first == Sighting::kClosed || second.answer == Sighting::kClosed) {
     how = "whether it may be read";
   } else if (second.kind == Sighting::Kind::kListing) {

@@ -95,10 +95,34 @@ for use in (
 
 
 @pytest.mark.parametrize("kind", ["process", "vm"])
-@open_bug("a host's file is known by its path")
+def test_the_hosts_hard_links_in_one_folder_are_one_file(simclock, shared, kind):
+    (shared / "backup").mkdir()
+    (shared / "other").write_text("sound\n")
+    for name in "link", "third":
+        os.link(shared / "data", shared / name)
+    os.link(shared / "other", shared / "twin")
+    script = f"""
+os.chdir("{shared}")
+print(os.path.samefile("data", "link"), os.path.samefile("data", "twin"), os.stat("link").st_nlink)
+print(len({{entry.inode() for entry in os.scandir()}}), all(entry.inode() == entry.stat().st_ino for entry in os.scandir()))
+os.unlink("data"), print("new", file=open("link", "a"), flush=True)
+print(open("third").read(), open("twin").read(), os.stat("third").st_nlink)
+"""
+    guest = {"kind": kind, "cpu": "free", "user": "root", "run": python(script)}
+    said = output_of(simclock, guest)
+    # A backup elsewhere, which only some hosts may have, changes nothing.
+    os.link(shared / "data", shared / "backup/data")
+    assert output_of(simclock, guest) == said
+    os.unlink(shared / "backup/data")
+    check_natively(python(script), said)
+
+
+@pytest.mark.parametrize("kind", ["process", "vm"])
+@open_bug("only a file's own folder is searched for its other names")
 def test_the_hosts_hard_links_are_one_file(simclock, shared, kind):
-    os.link(shared / "data", shared / "link")
-    script = f"print(os.path.samefile('{shared}/data', '{shared}/link'), os.stat('{shared}/data').st_nlink)"
+    (shared / "below").mkdir()
+    os.link(shared / "data", shared / "below/link")
+    script = f"print(os.path.samefile('{shared}/data', '{shared}/below/link'), os.stat('{shared}/data').st_nlink)"
     check_natively(python(script), "True 2")
     assert answer_to(simclock, kind, script) == "True 2"
 

@@ -8,8 +8,10 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <map>
 
 #include "base/file_descriptor.h"
+#include "base/hash.h"
 #include "guest/bundle_time.h"
 #include "guest/host_view.h"
 #include "guest/kernel/files/storage/host_io.h"
@@ -20,6 +22,12 @@ namespace simclock::kernel {
 namespace {
 
 using guest::Sighting;
+
+// Above those that HostPath::inode_of gives.
+uint64_t inode_of_twins(std::string_view folder, std::string_view first_name) {
+  constexpr int kBits = 50;
+  return uint64_t{3} << kBits | hash64(as_view(first_name), hash64(as_view(folder))) >> (64 - kBits);
+}
 
 }  // namespace
 
@@ -153,6 +161,16 @@ guest::HostFileStatus HostPath::look_up() const {
   return guest::HostFileStatus::of(status);
 }
 
+std::string_view HostPath::twins() const try {
+  if (!on_host() || (*this / "").is_installed()) {
+    return {};
+  }
+  return sight(Sighting::Kind::kTwins, [this] { return guest::twins_at(on_this_host()); });
+} catch (const std::system_error& error) {
+  errno = error.code().value();
+  host_failed("look at", on_this_host());
+}
+
 Result<HostPath::Facts> HostPath::facts() const {
   if (in_image()) {
     constexpr int64_t kMostSeconds = Duration::max() / 1s;
@@ -173,7 +191,14 @@ Result<HostPath::Facts> HostPath::facts() const {
   if (status.error != 0) {
     return Errno{status.error};
   }
-  return Facts{status.mode, status.size};
+  Facts facts{status.mode, status.size};
+  if (S_ISREG(status.mode) && (status.mode & S_IXUSR) == 0) {
+    for (const std::vector<std::string_view>& group : guest::groups_in(twins())) {
+      facts.links = group.size();
+      facts.inode = inode_of_twins(std::string_view(path_).substr(0, path_.rfind('/')), group.front());
+    }
+  }
+  return facts;
 }
 
 Result<std::string> HostPath::link_target() const {
@@ -241,8 +266,15 @@ Result<std::vector<NameAndType>> HostPath::list() const {
     }
     return names;
   }
-  for (const auto entry : guest::listed_entries(sight(Sighting::Kind::kListing, [this] { return read_listing(); }))) {
-    names.push_back({std::string(entry.substr(1)), static_cast<uint32_t>(DTTOIF(entry.front()))});
+  const std::string_view listing = sight(Sighting::Kind::kListing, [this] { return read_listing(); });
+  std::map<std::string_view, uint64_t> inodes;
+  for (const std::vector<std::string_view>& group : guest::groups_in(twins())) {
+    std::ranges::for_each(group, [&](std::string_view name) { inodes[name] = inode_of_twins(path_, group.front()); });
+  }
+  for (const auto entry : guest::listed_entries(listing)) {
+    const auto twin = inodes.find(entry.substr(1));
+    names.push_back({std::string(entry.substr(1)), static_cast<uint32_t>(DTTOIF(entry.front())),
+                     twin == inodes.end() ? 0 : twin->second});
   }
   return names;
 }

@@ -49,8 +49,7 @@ class HostPath {
   struct Facts {
     uint32_t mode = 0;
     uint64_t size = 0;
-    // Only an image tells the rest.
-    uint32_t uid = 0;
+    uint32_t uid = 0;  // Only an image tells these two, and the time.
     uint32_t gid = 0;
     uint32_t links = 1;
     uint64_t inode = 0;  // Only for a file with several links.
@@ -91,6 +90,8 @@ class HostPath {
   std::string_view sight(guest::Sighting::Kind kind, Look look) const;
   [[nodiscard]] guest::HostFileStatus look_up() const;
   [[nodiscard]] std::string read_listing() const;
+  // As guest::twins_at has them. The host's packages have none.
+  [[nodiscard]] std::string_view twins() const;
   [[nodiscard]] Result<HostFile> contents() const;
   [[nodiscard]] HostFile readable_contents() const;
 
