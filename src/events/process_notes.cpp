@@ -10,9 +10,11 @@
 namespace simclock::events {
 namespace {
 
-constexpr std::array<std::string_view, 7> kStages{
-    "finished:", "stopped:", "cut:", "failed:", "signalled:", "detaches:", "begun:"};
+constexpr std::array<std::string_view, 9> kStages{
+    "finished:", "stopped:", "cut:", "failed:", "signalled:", "detaches:", "begun:", "struck:", "beside:"};
 constexpr std::array<std::string_view, 2> kStreams{"stdout:", "stderr:"};
+constexpr std::string_view kEarlier = " earlier";
+constexpr std::string_view kUndone = "undone:";
 constexpr std::string_view kSdk = "sdk:";
 // Releases up to 0.9.0 noted each whole line after this.
 constexpr std::string_view kSdkLine = "assertion: ";
@@ -52,13 +54,29 @@ std::optional<StageNote> StageNote::parse(std::string_view note) {
   return std::nullopt;
 }
 
+std::string UndoneNote::text() const {
+  return fmt::format("{} {} {}", kUndone, process, made_at ? to_ns(*made_at) : -1);
+}
+
+std::optional<UndoneNote> UndoneNote::parse(std::string_view note) {
+  UndoneNote undone;
+  int64_t made_at = 0;
+  if (!take(note, kUndone, undone.process, made_at)) {
+    return std::nullopt;
+  }
+  undone.made_at = made_at < 0 ? std::nullopt : std::optional(at_ns(made_at));
+  return undone;
+}
+
 std::string WriterNote::text() const {
-  return fmt::format("{} {} {}", kStreams[is_error_stream ? 1 : 0], process, strand);
+  return fmt::format("{} {} {}{}", kStreams[is_error_stream ? 1 : 0], process, strand,
+                     is_of_earlier_life ? kEarlier : "");
 }
 
 std::optional<WriterNote> WriterNote::parse(std::string_view note) {
   WriterNote writer{note.starts_with(kStreams[1])};
   const bool is_one = take(note, kStreams[writer.is_error_stream ? 1 : 0], writer.process, writer.strand);
+  writer.is_of_earlier_life = note == kEarlier;
   return is_one ? std::optional(writer) : std::nullopt;
 }
 

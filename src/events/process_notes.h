@@ -8,6 +8,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/time.h"
+
 namespace simclock::scenario {
 struct Process;
 }
@@ -29,6 +31,8 @@ struct StageNote {
     kSignalled,  // As kFinished, but after an event's signal, which may have told it to leave.
     kLingers,    // As kFinished, but something that it started lives. Another note follows when that ends.
     kBegun,
+    kStruck,      // As kSignalled, but the signal came from another of the scenario's processes.
+    kBesideExec,  // As kFinished, but in a VM, where an `exec` may have signalled it unseen.
   };
   uint32_t process = 0;
   Stage stage = Stage::kFinished;
@@ -37,11 +41,22 @@ struct StageNote {
   static std::optional<StageNote> parse(std::string_view note);
 };
 
+// That a power loss has undone changes to files that a process had made, or that its disk was emptied.
+struct UndoneNote {
+  uint32_t process = 0;
+  // Of the first. It is unknown in a power loss of a VM, where there may have been none.
+  std::optional<Instant> made_at;
+
+  [[nodiscard]] std::string text() const;
+  static std::optional<UndoneNote> parse(std::string_view note);
+};
+
 // Whose the output that follows on a stream is. At first it is that of process 0, in strand 0.
 struct WriterNote {
   bool is_error_stream = false;
   uint32_t process = 0;
-  uint64_t strand = 0;  // Only output of one strand joins into a line.
+  uint64_t strand = 0;              // Only output of one strand joins into a line.
+  bool is_of_earlier_life = false;  // The process has started again since the writer's ancestor did.
 
   bool operator==(const WriterNote&) const = default;
   [[nodiscard]] std::string text() const;

@@ -12,7 +12,7 @@ constexpr size_t kLeastBuffer = 512;
 
 void OpenLines::write(Outlet& outlet, Instant now, OutputStream stream, ByteView text, const Writer& writer) {
   const Stream& present = streams_.at(static_cast<size_t>(stream));
-  events::WriterNote note{present.note.is_error_stream, writer.process, present.note.strand};
+  events::WriterNote note{present.note.is_error_stream, writer.process, present.note.strand, writer.is_of_earlier_life};
   if (const auto line = find_line_for(writer, note.is_error_stream); line != lines_.end()) {
     note.strand = line->note.strand;
     lines_.erase(line);
@@ -31,6 +31,7 @@ std::vector<OpenLines::Line>::iterator OpenLines::find_line_for(const Writer& wr
       lines_, [&](const Line& line) { return line.note.is_error_stream == is_error_stream && line.pid == writer.pid; });
   const auto is_left_to_it = [&](const Line& line) {
     return line.note.is_error_stream == is_error_stream && line.note.process == writer.process &&
+           line.note.is_of_earlier_life == writer.is_of_earlier_life &&
            (line.pid == kNobody ||
             (line.is_lead_in && line.written_at <= writer.started && writer.descends_from(line.pid)));
   };

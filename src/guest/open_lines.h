@@ -29,6 +29,7 @@ class OpenLines {
     uint32_t process = events::kUnknownProcess;  // The scenario's, from which it descends.
     Instant started;
     std::function<bool(int pid)> descends_from;
+    bool is_of_earlier_life = false;
   };
 
   void write(Outlet& outlet, Instant now, OutputStream stream, ByteView text, const Writer& writer);

@@ -12,12 +12,30 @@ namespace simclock::verdict {
 
 using scenario::ProcessId;
 
+namespace {
+
+const char* how_to_excuse(const scenario::Process& spec) {
+  if (!spec.done.empty()) {
+    return "give the check a `from` without its guest";
+  }
+  return spec.role == scenario::Process::Role::kExec ? "give its event `expect: any`"
+         : spec.expect.kind == scenario::Expectation::Kind::kAny
+             ? "give the check a `from` without its guest"
+             : "give it `expect: running` or `expect: any`, or give the check a `from` without its guest";
+}
+
+}  // namespace
+
 class Hearing::StageReader final : public records::RecordVisitor {
  public:
   explicit StageReader(std::map<ProcessId, Career>& careers) : careers_(careers) {}
 
  private:
   void note(GuestId guest, Instant at, std::string_view text) override {
+    if (const auto undone = events::UndoneNote::parse(text); undone && careers_.contains({guest, undone->process})) {
+      std::optional<Instant>& first = careers_[{guest, undone->process}].undone;
+      first = std::min(first.value_or(kNever), undone->made_at.value_or(kNever));
+    }
     const auto note = events::StageNote::parse(text);
     if (!note) {
       return;
@@ -27,6 +45,7 @@ class Hearing::StageReader final : public records::RecordVisitor {
       ++career.lives;
       career.last_began = at;
       career.has_lingered = false;
+      career.undone.reset();
     }
     career.has_lingered |= note->stage == Stage::kLingers;
     // An event that keeps a process from starting again does not change how its last life ended.
@@ -56,7 +75,7 @@ void Hearing::read_done_lines() {
   }
   records::LogMerger merger(run_, {}, false, [&](const records::LogLines& lines) {
     const auto found = careers_.find({lines.guest, lines.process});
-    if (found == careers_.end() || spec_of(found->first).done.empty() ||
+    if (found == careers_.end() || spec_of(found->first).done.empty() || lines.is_of_earlier_life ||
         (found->second.lives > 1 && lines.at <= found->second.last_began)) {
       return;
     }
@@ -69,7 +88,9 @@ void Hearing::read_done_lines() {
     const RE2& pattern = *patterns.at(spec_of(found->first).done);
     const std::string text = valid_utf8(lines.text.substr(0, end));
     records::LogLines{.text = text}.for_each([&](uint64_t, std::string_view line) {
-      found->second.is_done |= RE2::PartialMatch(events::as_matched(line, pattern), pattern);
+      if (RE2::PartialMatch(events::as_matched(line, pattern), pattern)) {
+        found->second.done_at = std::min(found->second.done_at, lines.at);
+      }
     });
   });
   merger.keeps_writers_apart = true;
@@ -106,7 +127,7 @@ bool Hearing::went_to_another(ProcessId id) const {
 
 bool Hearing::is_heard(ProcessId id) const {
   const Career career = career_of(id);
-  return career.is_done || (career.lives == 1 && career.stage == Stage::kFinished) || went_to_another(id);
+  return career.is_done() || (career.lives == 1 && career.stage == Stage::kFinished) || went_to_another(id);
 }
 
 std::string Hearing::describe(ProcessId id) const {
@@ -128,6 +149,10 @@ const char* Hearing::ending_of(const Career& career) {
       return "failed";
     case Stage::kSignalled:
       return "exited after an event's signal";
+    case Stage::kStruck:
+      return "exited after a signal from another of its guest's processes";
+    case Stage::kBesideExec:
+      return "ran beside the command of an `exec`, whose signals a VM does not show";
     case Stage::kLingers:
       return "left a process running";
     case Stage::kFinished:
@@ -144,15 +169,28 @@ std::string Hearing::explain_reporter(ProcessId id) const {
     return career.lives == 0 ? fact + ", and so printed no `done` line"
                              : fact + ", and its last life printed no whole line that matches its `done`";
   }
-  const char* if_needless =
-      spec.role == scenario::Process::Role::kExec ? "give its event `expect: any`"
-      : spec.expect.kind == scenario::Expectation::Kind::kAny
-          ? "give the check a `from` without its guest"
-          : "give it `expect: running` or `expect: any`, or give the check a `from` without its guest";
   return fmt::format(
       "{}{}. If the check does not need it, {}", fact,
       career.lives == 0 ? "" : ", so it may have had more to say. If a line ends its report, give it `done: PATTERN`",
-      if_needless);
+      how_to_excuse(spec));
+}
+
+std::optional<std::string> Hearing::find_undone(const scenario::Cast& cast) const {
+  for (const ProcessId id : cast.reporters) {
+    const Career career = career_of(id);
+    if (!career.undone || *career.undone > career.done_at) {
+      continue;
+    }
+    return fmt::format(
+        *career.undone == kNever
+            ? fmt::runtime(
+                  "{} lost power after it had run, and a VM does not show what that undid. If it syncs its "
+                  "files before it prints some line, give it `done: PATTERN`. If the check does not need it, {}")
+            : fmt::runtime("{} had changed files, and a `kill` or an emptied disk undid that. Have it sync all that it "
+                           "writes before it exits or prints its `done` line. If the check does not need it, {}"),
+        describe(id), how_to_excuse(spec_of(id)));
+  }
+  return std::nullopt;
 }
 
 std::optional<std::string> Hearing::find_unheard(const scenario::Cast& cast) const {

@@ -16,14 +16,16 @@ namespace simclock::verdict {
 
 // Which of a run's processes have said all that they had to say. One has if it ran once, by itself, to its expected
 // exit, and all that it started has ended too; or if it printed its `done` line in its last life. Nothing else counts,
-// since sound and failing runs can otherwise have the same records. See
-// journal/decisions/verdict/declared-reporters.md.
+// since sound and failing runs can otherwise have the same records. A check that reads files also needs all that the
+// process wrote until then to have stayed. See journal/decisions/verdict/declared-reporters.md.
 class Hearing {
  public:
   Hearing(const records::SavedRun& run, const scenario::Scenario& scenario);
 
   // For people: who was not heard, and the declaration that would help. Nothing if all were.
   [[nodiscard]] std::optional<std::string> find_unheard(const scenario::Cast& cast) const;
+  // The same, of reporters whose files an event may have taken. For a check that reads those.
+  [[nodiscard]] std::optional<std::string> find_undone(const scenario::Cast& cast) const;
   [[nodiscard]] bool is_heard(scenario::ProcessId id) const;
 
  private:
@@ -35,7 +37,11 @@ class Hearing {
     Instant last_began{};
     Stage stage = Stage::kCut;  // Of its last life.
     bool has_lingered = false;  // Its last life left something running, if only for a while.
-    bool is_done = false;
+    Instant done_at = kNever;   // By the first such line of its last life.
+    // The first change of that life that was undone. It is kNever if only a VM's power loss may have undone some.
+    std::optional<Instant> undone;
+
+    [[nodiscard]] bool is_done() const { return done_at != kNever; }
   };
 
   void read_done_lines();

@@ -95,7 +95,11 @@ Judge::Judge(const scenario::Scenario& scenario, const std::filesystem::path& re
     : scenario_(scenario), run_(results), finished_(std::move(finished)), hearing_(run_, scenario) {}
 
 Finding Judge::make(const scenario::Check& check) {
-  const auto unheard = hearing_.find_unheard(scenario::cast_of(check, scenario_.metrics, scenario_.guests));
+  const scenario::Cast cast = scenario::cast_of(check, scenario_.metrics, scenario_.guests);
+  auto unheard = hearing_.find_unheard(cast);
+  if (!unheard && check.kind == scenario::Check::Kind::kCommand) {
+    unheard = hearing_.find_undone(cast);
+  }
   switch (check.kind) {
     case scenario::Check::Kind::kMetric:
       return check_metric(check, unheard);

@@ -57,8 +57,8 @@ The tables in `tests/e2e/verdict` have each way of ending once without `done` an
 The Python, Go and C++ SDKs were run from their own sources, plainly, under `env -i`, and beside a stub of libvoidstar. The Rust, Java and other SDKs were not.
 
 ## What the rule does not see
-- A client exits, and a later `kill` drops the history that it never synced. A command that takes a missing history for a clean one then passes. Calling every later kill inconclusive would fail each audit that an `exec` made before a fault, and looking at what was dropped is a guess from files again.
 - A reporter hides its child's failure, as in `./client &` or `./client | tee log`. Only its own status is judged.
-- An `exec` event's command signals a client, which then exits with 0. So does a client whose handler of `SIGCONT` exits.
-- A daemon of an earlier life prints the `done` line during a later life. That needs `setsid`, `restart` and a second `run` process, without which the restart kills the daemon.
+- A client's handler of `SIGCONT` exits with 0.
 - A `done` line on standard error says nothing of a buffer of standard output.
+
+Three more were mended later: see [their entry](../../bugs/verdict/bug-events-took-a-report-unseen.md).

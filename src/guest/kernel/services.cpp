@@ -39,9 +39,12 @@ const scenario::GuestEvent* release_of(const scenario::Guest& spec) {
   return release == spec.events.end() ? nullptr : &*release;
 }
 
-std::optional<size_t> process_with(Role role, const scenario::Guest& spec) {
-  const auto found = std::ranges::find(spec.processes, role, &scenario::Process::role);
-  return found == spec.processes.end() ? std::nullopt : std::optional<size_t>(found - spec.processes.begin());
+// An empty optional that is copied into the arena takes along what the stack had, which may be another guest's address.
+void find_process_with(Role role, const scenario::Guest& spec, std::optional<size_t>& process) {
+  if (const auto found = std::ranges::find(spec.processes, role, &scenario::Process::role);
+      found != spec.processes.end()) {
+    process = found - spec.processes.begin();
+  }
 }
 
 bool must_leave_at_its_stop(const scenario::Process& spec) {
@@ -66,11 +69,12 @@ bool is_clock_ahead_of(const scenario::GuestEvent& set, const events::Timeline& 
 Services::Services(Init& init, const scenario::Guest& spec)
     : init_(init),
       services_(spec.processes.size()),
-      check_(process_with(Role::kCheck, spec)),
-      taker_(process_with(Role::kTake, spec)),
-      giver_(process_with(Role::kGive, spec)),
       is_listed_at_first_(events::Presence::is_listed_at_first(spec)),
-      is_held_(release_of(spec) != nullptr) {}
+      is_held_(release_of(spec) != nullptr) {
+  find_process_with(Role::kCheck, spec, check_);
+  find_process_with(Role::kTake, spec, taker_);
+  find_process_with(Role::kGive, spec, giver_);
+}
 
 void Services::power_on() {
   is_powered_ = true;
@@ -239,6 +243,38 @@ void Services::on_signal_ignored(size_t process, int signal) {
 void Services::on_signal_spent(size_t process, int signal) {
   if (std::ranges::count(kOwnSignals, signal) > 0) {
     on_signal_survived(process, signal);
+  }
+}
+
+void Services::on_signal_from_another(size_t process, int signal) {
+  if (!only_stops_or_continues(signal)) {
+    services_[process].at_best = Stage::kStruck;
+  }
+}
+
+void Services::suspect_execs(size_t process) {
+  const auto is_exec = [this](size_t each) { return spec_of(each).role == Role::kExec; };
+  for (size_t other = 0; other < services_.size(); ++other) {
+    if (other != process && init_.has_family(other)) {
+      services_[other].at_best = is_exec(process) ? Stage::kBesideExec : services_[other].at_best;
+      services_[process].at_best = is_exec(other) ? Stage::kBesideExec : services_[process].at_best;
+    }
+  }
+}
+
+void Services::note_undone(size_t process, std::optional<Instant> made_at) {
+  const scenario::Process& spec = spec_of(process);
+  const bool is_server = spec.expect.kind == scenario::Expectation::Kind::kRunning && spec.done.empty();
+  if (may_be_checked() && !is_server && process != check_ && !spec.is_carrier()) {
+    init_.note(events::UndoneNote{static_cast<uint32_t>(process), made_at}.text());
+  }
+}
+
+void Services::suspect_undone() {
+  for (size_t process = 0; process < services_.size(); ++process) {
+    if (services_[process].started_at != kNever) {
+      note_undone(process, std::nullopt);
+    }
   }
 }
 
@@ -421,7 +457,7 @@ Stage Services::stage_at_exit(size_t process, int status, bool is_own_doing) con
   if (service.signals_felt > 0) {
     return Stage::kSignalled;
   }
-  return init_.has_family(process) ? Stage::kLingers : Stage::kFinished;
+  return init_.has_family(process) ? Stage::kLingers : service.at_best;
 }
 
 void Services::cut_off_family(size_t process) {
@@ -472,7 +508,7 @@ void Services::on_orphans_end() {
   for (size_t process = 0; process < services_.size(); ++process) {
     if (services_[process].is_detached && !init_.has_family(process)) {
       services_[process].is_detached = false;
-      note_stage(process, Stage::kFinished);
+      note_stage(process, services_[process].at_best);
     }
   }
 }

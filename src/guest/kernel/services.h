@@ -74,6 +74,14 @@ class Services {
   // Or the handler has returned without raising it, and then either was no longer in place or has been called again.
   void on_signal_spent(size_t process, int signal);
   void on_signal_ignored(size_t process, int signal);
+  // It, or something that it has started, has not ignored a signal from another of the scenario's processes.
+  void on_signal_from_another(size_t process, int signal);
+  // For an init that cannot tell of such signals, once a process has started.
+  void suspect_execs(size_t process);
+  // See events::UndoneNote.
+  void note_undone(size_t process, std::optional<Instant> made_at);
+  // Before a power loss, for an init that cannot tell what that undoes.
+  void suspect_undone();
   void on_exit(size_t process, int status);
   // On an address that other guests can reach.
   void on_listening(uint16_t port);
@@ -107,7 +115,8 @@ class Services {
     bool is_recalled = false;             // The crash has ended before it had died.
     std::map<int, Instant> signals_sent;  // By events, with until when each may be the cause of its end.
     int signals_felt = 0;  // Those of them that it did not ignore, and that did not just stop or continue it.
-    std::optional<int> failure_to_tell;  // The last, under `expect: warn`.
+    events::StageNote::Stage at_best = events::StageNote::Stage::kFinished;  // What other processes have left it.
+    std::optional<int> failure_to_tell;                                      // The last, under `expect: warn`.
     std::optional<int> failure_to_mend;  // Its own, until the restart that excuses it.
     Restarts restarts;
   };

@@ -11,6 +11,7 @@
 #include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/file_system.h"
 #include "guest/kernel/files/output_file.h"
+#include "guest/kernel/files/tree/drive.h"
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/kernel/ipc/unnamed_pipes.h"
 #include "guest/kernel/net/ip/ip_layer.h"
@@ -38,10 +39,21 @@ bool is_busy(const Thread* thread) {
   return thread->runnable() || thread->step == Step::kPagedIn || thread->on_signal() == OnSignal::kIgnore;
 }
 
+// It will be dropped, or will only stop the process.
+bool goes_unfelt(const Process& target, int signal) {
+  const Disposition disposition = disposition_of(target, signal);
+  const bool is_blocked = !target.zombie() && (target.threads().front()->signals.blocked & signal_bit(signal)) != 0;
+  return (disposition == Disposition::kIgnore || disposition == Disposition::kStop) && !is_blocked;
+}
+
 }  // namespace
 
 Supervisor::Supervisor(Kernel& kernel, Cpu& cpu)
-    : kernel_(kernel), cpu_(cpu), services_(*this, kernel.spec()), last_pids_(kernel.spec().processes.size()) {
+    : kernel_(kernel),
+      cpu_(cpu),
+      services_(*this, kernel.spec()),
+      last_pids_(kernel.spec().processes.size()),
+      lives_(last_pids_.size()) {
   kernel.processes().init = this;
   power_on();
 }
@@ -114,6 +126,9 @@ void Supervisor::renew(const scenario::Renewal& renewal) {
     kernel_.files().change_image(timeline_.version());
   }
   for (const uint32_t disk : renewal.emptied_disks) {
+    Drive& drive = kernel_.files().volume().drive(disk);
+    note_undone(drive.authors());
+    drive.forget_authors();
     kernel_.files().empty_disk(disk);
   }
   std::ignore = kernel_.take_charges();
@@ -132,6 +147,10 @@ void Supervisor::power_off() {
   powered_ = false;
   kernel_.network().set_powered(false);
   set_paused(false);
+  // Before the processes' files are closed, which no program has asked for.
+  for (size_t disk = 0; disk < spec().disk_count(); ++disk) {
+    note_undone(kernel_.files().volume().drive(disk).authors_of_unsynced_changes());
+  }
   destroy_all_processes(kernel_);
   break_off_all_lines(kernel_);
   caught_ = {};
@@ -139,6 +158,12 @@ void Supervisor::power_off() {
   std::ignore = kernel_.take_charges();  // No kernel has done this work, so it must not hold up the next start.
   running_.clear();
   services_.power_off();
+}
+
+void Supervisor::note_undone(const Authors& authors) {
+  for (const auto& [process, since] : authors) {
+    services_.note_undone(process, since);
+  }
 }
 
 void Supervisor::set_paused(bool paused) {
@@ -193,6 +218,7 @@ void Supervisor::start(size_t process) {
   }
   running_[*pid] = process;
   kernel_.processes().find(*pid)->origin = process;
+  kernel_.processes().find(*pid)->life = ++lives_[process];
   kernel_.open_lines().note_start(process);
   if (wanted.role == Role::kCheck) {
     kernel_.files().discard_output(*kernel_.processes().find(*pid));
@@ -204,11 +230,9 @@ void Supervisor::start(size_t process) {
 void Supervisor::signal(size_t process, int signal) {
   if (Process* target = kernel_.processes().find(last_pids_[process])) {
     target->signals.returned_from = 0;
-    const Disposition disposition = disposition_of(*target, signal);
-    const bool is_blocked = !target->zombie() && (target->threads().front()->signals.blocked & signal_bit(signal)) != 0;
-    if ((disposition == Disposition::kIgnore || disposition == Disposition::kStop) && !is_blocked) {
+    if (goes_unfelt(*target, signal)) {
       services_.on_signal_ignored(process, signal);
-    } else if (disposition != Disposition::kTerminate) {
+    } else if (disposition_of(*target, signal) != Disposition::kTerminate) {
       services_.on_signal_caught(process, signal);
       caught_.add(process, signal, now());
     }
@@ -259,6 +283,15 @@ void Supervisor::on_signal_spent(int pid, int signal) {
   }
 }
 
+void Supervisor::on_signal_sent(const Process& sender, const Process& target, int signal) {
+  if (sender.origin != target.origin && !target.zombie() && !is_of_earlier_life(target) &&
+      !goes_unfelt(target, signal)) {
+    services_.on_signal_from_another(target.origin, signal);
+  }
+}
+
+bool Supervisor::is_of_earlier_life(const Process& process) const { return process.life != lives_[process.origin]; }
+
 void Supervisor::on_child_exit(int pid, int status) {
   if (const auto ended = running_.extract(pid)) {
     services_.on_exit(ended.mapped(), status);
@@ -275,6 +308,7 @@ bool Supervisor::may_interrupt() const {
 void Supervisor::foresee() {
   timeline_.foresee(spec());
   last_pids_.resize(spec().processes.size());
+  lives_.resize(last_pids_.size());
   services_.foresee();
   plan();
 }

@@ -13,6 +13,7 @@
 
 namespace simclock::kernel {
 
+class Authors;
 class Cpu;
 
 // A process guest's init. It carries out the orders of its Services, and the guest's events: power loss, power on,
@@ -46,6 +47,8 @@ class Supervisor final : private InitProcess, private Services::Init {
   void on_child_exit(int pid, int status) override;
   void on_listening(uint16_t port) override { services_.on_listening(port); }
   void on_signal_spent(int pid, int signal) override;
+  void on_signal_sent(const Process& sender, const Process& target, int signal) override;
+  [[nodiscard]] bool is_of_earlier_life(const Process& process) const override;
   [[nodiscard]] bool may_interrupt() const override;
 
   [[nodiscard]] const scenario::Guest& spec() const override { return kernel_.spec(); }
@@ -70,6 +73,7 @@ class Supervisor final : private InitProcess, private Services::Init {
   NameServer::State& names();
   void power_on();
   void power_off();
+  void note_undone(const Authors& authors);
   void set_paused(bool paused);
   [[nodiscard]] bool waits_for_turn(size_t index) const;
 
@@ -83,6 +87,7 @@ class Supervisor final : private InitProcess, private Services::Init {
   Services services_;
   std::map<int, size_t> running_;  // The scenario's processes, by pid.
   std::vector<int> last_pids_;
+  std::vector<uint32_t> lives_;
   Instant last_started_;
   guest::CaughtSignals caught_;
 };

@@ -263,6 +263,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
         output_.on_kill(*sink_, now_);
         end_usage(now_);
         tear_writes();
+        services_.suspect_undone();
         power_off();
         return corrupt_while_off();
       case EventKind::kPause:
@@ -289,6 +290,9 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   void renew(const scenario::Renewal& renewal) {
     folder_.renew(renewal, timeline_.version());
     if (!renewal.emptied_disks.empty()) {
+      for (const auto& [process, pid] : last_pids_) {
+        services_.note_undone(process, kStart);
+      }
       boot();
       usage_at_boot_.reset();
       board_.reset();
@@ -485,7 +489,10 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
 
   void on_writer(Instant at, const simclock_writer& writer) override {
     const auto family = families_.find(writer.family);
-    output_.on_writer(at, writer, family == families_.end() ? events::kUnknownProcess : family->second);
+    if (family == families_.end()) {
+      return output_.on_writer(at, writer, events::kUnknownProcess, false);
+    }
+    output_.on_writer(at, writer, family->second, family->first != last_pids_[family->second]);
   }
 
   void on_family_ended(int pid) override {
@@ -546,6 +553,8 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
         return services_.on_signal_ignored(process_of(notice), notice.value);
       case InitNotice::Kind::kStarted:
         families_[notice.value] = process_of(notice);
+        last_pids_[process_of(notice)] = notice.value;
+        services_.suspect_execs(process_of(notice));
         return output_.on_start(process_of(notice));
       case InitNotice::Kind::kListening:
         return services_.on_listening(notice.value);
@@ -592,7 +601,8 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   bool is_synced_ = false;
   bool has_booted_ = false;
   bool is_paused_ = false;
-  std::map<int, uint32_t> families_;  // The scenario's processes by pid, while anything of theirs lives.
+  std::map<int, uint32_t> families_;   // The scenario's processes by pid, while anything of theirs lives.
+  std::map<uint32_t, int> last_pids_;  // The other way round, of each one's last life.
   bool has_failed_ = false;
   bool is_over_ = false;
 };

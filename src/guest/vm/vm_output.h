@@ -9,7 +9,7 @@ namespace simclock::vm {
 class VmOutput final : guest::OpenLines::Outlet {
  public:
   void on_start(uint32_t process) { lines_.note_start(process); }
-  void on_writer(Instant at, const simclock_writer& writer, uint32_t process);
+  void on_writer(Instant at, const simclock_writer& writer, uint32_t process, bool is_of_earlier_life);
   void on_text(guest::Sink& sink, Instant at, guest::OutputStream stream, ByteView text);
   void on_writer_ended(guest::Sink& sink, Instant at, int pid, bool is_by_signal);
   void on_kill(guest::Sink& sink, Instant at);
@@ -24,6 +24,7 @@ class VmOutput final : guest::OpenLines::Outlet {
   guest::OpenLines lines_;
   simclock_writer writer_{};
   uint32_t writers_process_ = events::kUnknownProcess;
+  bool is_of_earlier_life_ = false;
   Instant writer_started_;
   guest::Sink* sink_ = nullptr;
   Instant at_;

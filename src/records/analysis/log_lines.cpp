@@ -193,6 +193,7 @@ void LogMerger::output(GuestId guest, int64_t /*interval*/, const Output& output
   const events::WriterNote writer = writers_.of(guest, output);
   line.place.process = writer.process;
   line.place.strand = writer.strand;
+  line.place.is_of_earlier_life = writer.is_of_earlier_life;
   std::string_view text = as_text(output.text);
   if (const size_t last = text.rfind('\n'); last != std::string_view::npos) {
     hold(line, text.substr(0, last), Ending::kNewline);

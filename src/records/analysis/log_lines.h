@@ -30,8 +30,9 @@ struct LogLines {
     kLength        // The next lines of its stream begin with more of it.
   } ending = Ending::kNewline;
 
-  uint32_t process = 0;  // These two are as in events::WriterNote, if the lines are kept apart by their writers.
+  uint32_t process = 0;  // These three are as in events::WriterNote, if the lines are kept apart by their writers.
   uint64_t strand = 0;
+  bool is_of_earlier_life = false;
 
   // Calls visit(number, line).
   template <class Visit>

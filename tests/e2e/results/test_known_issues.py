@@ -8,7 +8,6 @@ import sys
 from support.harness import ROOT
 
 TESTS_OF = {
-    "Unseen losses": ["a_report_that_an_event_takes_unseen_does_not_pass"],
     "Hard links": ["the_hosts_hard_links_are_one_file"],
     "An uncovered append": ["it_uncovers_an_append_that_reached_the_disk_without_its_size"],
     "Wild pointers": [

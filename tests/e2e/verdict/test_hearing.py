@@ -1,11 +1,11 @@
 """A process is heard if it ran once, by itself, to its exit, or if its last life printed its `done` line."""
 
 import random
+import shlex
 
 import pytest
 
 from support.judging import SEEDS
-from support.open_bugs import on_the_way, open_bug
 from support.printing import shell
 from support.projects import both_kinds
 from support.small_programs import compile_c
@@ -18,6 +18,7 @@ CUT, RUNS, AGAIN = "was cut short by an event", "was still running at the end", 
 STOPPED, SIGNALLED = "ran until its `stop`", "exited after an event's signal"
 LINGERS, ORPHANED = "left a process running,", "left a process running, which was then killed"
 NEVER, FAILED = "never started", "failed"
+UNDONE, UNSEEN = "had changed files", "lost power after it had run"
 ONCE = "test -e tried || { touch tried; sync; %s; }; "
 
 
@@ -94,8 +95,9 @@ def test_a_client_is_heard_by_its_exit_or_its_done_line(simclock, kind, life):
         for guest in ("c0", "c1")
     }
     for name, found in findings(simclock, scenario).items():
-        is_heard = is_done if name.endswith("c1") else reason is None
-        assert found.startswith("passed" if is_heard else f"inconclusive: sh on {name[-2:]} {reason}"), name
+        why = UNSEEN if (kind, life, name) == ("vm", "kill afterwards", "command of c0") else reason
+        is_heard = is_done if name.endswith("c1") else why is None
+        assert found.startswith("passed" if is_heard else f"inconclusive: sh on {name[-2:]} {why}"), name
 
 
 @both_kinds
@@ -198,24 +200,83 @@ def test_a_server_must_have_started_and_not_be_left_failed(simclock, kind, life)
     assert found.startswith(f"inconclusive: the server sh on c {fault}" if fault else "passed")
 
 
-@open_bug("the client has run once to its exit, which is all that the rule asks")
-@pytest.mark.parametrize(
-    "script, event",
-    [
-        ("echo stale >history", at(1, "kill")),
-        (
-            "echo $$ >pid; trap 'exit 0' TERM; sleep 2; echo stale >history",
-            at(1, "exec", command="sh -c 'kill $(cat pid)'"),
-        ),
-    ],
-    ids=["unsynced history", "signal from an exec"],
-)
-def test_a_report_that_an_event_takes_unseen_does_not_pass(simclock, script, event):
-    check = {"command": ["sh", "-c", '! grep -s stale "$0"/guests/c/files/history']}
-    with on_the_way():
-        assert finding(simclock, checked({"c": shell(script)}, check=check)).startswith("failed")
-        found = finding(simclock, checked({"c": shell(script)}, event, check=check))
-    assert not found.startswith("passed")
+SYNCED = "echo fine >history; sync; "
+# The client's script and events, and why a command cannot count on its files: without `done`, and with it. A VM does
+# not show what a power loss undoes, so only `done` helps there.
+HISTORIES = {
+    "is not synced": ("echo stale >history; echo over", [at(1, "kill")], UNDONE, UNDONE),
+    "is synced": (SYNCED + "echo over", [at(1, "kill")], None, None),
+    "is not written": ("echo over", [at(1, "kill")], None, None),
+    "lacks its last line": (SYNCED + "echo stale >>history; echo over", [at(1, "kill")], UNDONE, UNDONE),
+    "is overwritten": (SYNCED + "echo bad 1<>history; echo over", [at(1, "kill")], UNDONE, UNDONE),
+    "lacks its name": ("echo stale >new; sync; mv new history; echo over", [at(1, "kill")], UNDONE, UNDONE),
+    "is a child's": ("echo stale | tee history >/dev/null; echo over", [at(1, "kill")], UNDONE, UNDONE),
+    "is followed by a log": (SYNCED + "echo over; echo bye >log", [at(1, "kill")], UNDONE, None),
+    "is synced by another": (
+        "echo fine >history; echo over",
+        [at(1, "exec", command="sync"), at(2, "kill")],
+        None,
+        None,
+    ),
+}
+
+
+@both_kinds
+@pytest.mark.parametrize("history", HISTORIES)
+def test_a_command_does_not_rest_on_files_that_a_kill_took(simclock, kind, history):
+    script, events, *reasons = HISTORIES[history]
+    events = [event | {"expect": "any"} if "exec" in event else event for event in events]
+    scenario = checked({"c": shell(script, count=2, kind=kind, members={"c1": {"done": "^over$"}})}, *events)
+    scenario["checks"] |= {guest: {"command": "true", "from": guest} for guest in ("c0", "c1")}
+    found = findings(simclock, scenario)
+    assert found["safe"].startswith("passed")
+    for guest, reason in zip(("c0", "c1"), reasons if kind == "process" else (UNSEEN, None)):
+        assert found[guest].startswith(f"inconclusive: sh on {guest} {reason}" if reason else "passed")
+
+
+@both_kinds
+def test_an_audits_files_are_told_from_its_servers(simclock, kind):
+    db = shell("while echo up >>log; do sleep 0.1; done", expect="running", kind=kind)
+    audit = at(1, "exec", command="sh -c 'echo fine >history; sync; echo over'")
+    audit |= {"done": "over"} if kind == "vm" else {}
+    check = {"command": "true"}
+    assert finding(simclock, checked({"c": db}, audit, at(2, "kill", 1), check=check)).startswith("passed")
+    emptied = checked({"c": db}, audit, at(2, "kill"), at(3, "start", disk="empty"), check=check)
+    assert finding(simclock, emptied).startswith(f"inconclusive: sh on c {UNDONE}")
+
+
+LEAVES = "echo $$ >pid; trap 'exit 0' TERM; sleep 2; echo stale"
+# The client's script, the signal that an `exec` sends it, and whether it feels that.
+STRIKES = {
+    "leaves": (LEAVES, "TERM", True),
+    "has a child that leaves": (f"sh -c {shlex.quote(LEAVES)}; true", "TERM", True),
+    "has left that child behind": (f"sh -c {shlex.quote(LEAVES)} &", "TERM", True),
+    "ignores it": ("echo $$ >pid; trap '' TERM; sleep 2", "TERM", False),
+    "is only looked for": ("echo $$ >pid; sleep 2", "0", False),
+}
+
+
+@both_kinds
+@pytest.mark.parametrize("strike", STRIKES)
+def test_a_client_that_an_exec_may_have_sent_away_is_not_heard(simclock, kind, strike):
+    script, name, is_felt = STRIKES[strike]
+    event = at(1, "exec", command=f"sh -c 'kill -{name} $(cat pid)'", expect="any")
+    reason = "ran beside the command" if kind == "vm" else "exited after a signal from another" if is_felt else None
+    found = finding(simclock, checked({"c": shell(script, kind=kind)}, event))
+    assert found.startswith(f"inconclusive: sh on c {reason}" if reason else "passed")
+
+
+@both_kinds
+@pytest.mark.parametrize("has_own_line", [False, True])
+def test_an_earlier_lifes_daemon_does_not_print_the_done_line(simclock, kind, has_own_line):
+    first = "setsid -f sh -c 'sleep 3; echo over; sleep 99'; sleep 0.1; exit 3"
+    script = ONCE % first + "sleep 4; (echo over); " * has_own_line + "sleep 99"
+    guest = {"run": [["sh", "-c", script], ["sh", "-c", "echo over; sleep 99"]], "kind": kind, "expect": "any"}
+    run = simclock.run(
+        checked({"c": guest | {"restart": "on-failure", "done": "^over$"}}), status=int(not has_own_line)
+    )
+    assert run.stdout("c").count("over") == 2 + has_own_line
+    assert run.summary["verdict"] == ("passed" if has_own_line else "inconclusive")
 
 
 def draw_client(draw, name):

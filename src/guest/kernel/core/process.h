@@ -90,6 +90,7 @@ class Process {
   int group = 0;
   int session = 0;
   uint32_t origin = 0;  // Which of the scenario's processes it is, or descends from.
+  uint32_t life = 0;    // Which start of that.
   std::string name;     // As in /proc/self/comm.
   Credentials credentials;
   ProcessSettings settings;

@@ -16,6 +16,10 @@ class InitProcess {
   virtual void on_child_exit(int pid, int status) = 0;
   // As Services has it.
   virtual void on_signal_spent(int pid, int signal) = 0;
+  // Before a program's signal reaches its target.
+  virtual void on_signal_sent(const Process& sender, const Process& target, int signal) = 0;
+  // Whether the scenario's process from which it descends has started again since.
+  [[nodiscard]] virtual bool is_of_earlier_life(const Process& process) const = 0;
   // On a TCP port that other guests can reach.
   virtual void on_listening(uint16_t port) = 0;
   // Whether the scenario, or the run's end, is yet to do anything to the guest.

@@ -41,7 +41,8 @@ void write_as(const Process& process, guest::OutputStream stream, ByteView text)
   KernelOutlet outlet(kernel);
   kernel.open_lines().write(
       outlet, kernel.now(), stream, text,
-      {process.pid, process.origin, process.started, [&](int pid) { return descends_from(process, pid); }});
+      {process.pid, process.origin, process.started, [&](int pid) { return descends_from(process, pid); },
+       kernel.processes().init->is_of_earlier_life(process)});
 }
 
 }  // namespace

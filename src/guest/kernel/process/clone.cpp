@@ -98,6 +98,7 @@ void inherit_identity(const Process& parent, Process& child) {
   child.kernel().processes().set_group(child, parent.group);
   child.session = parent.session;
   child.origin = parent.origin;
+  child.life = parent.life;
   child.terminal = parent.terminal;
   child.executable = parent.executable;
   child.credentials = parent.credentials;

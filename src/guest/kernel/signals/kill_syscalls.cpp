@@ -63,6 +63,7 @@ Status signal_thread(Thread& caller, int pid, int tid, int signal, UserPtr<sigin
   const siginfo_t info = TRY(info_to_send(caller.process(), target->process(), signal, SI_TKILL, details));
   TRY(check_sending(caller.process(), target->process(), target->signals.pending, info));
   if (signal != 0) {
+    caller.kernel().processes().init->on_signal_sent(caller.process(), target->process(), signal);
     send_signal(*target, info);
   }
   return {};
@@ -126,6 +127,7 @@ Status send_signal_as_user(Process& sender, Process& target, int signal, UserPtr
   const siginfo_t info = TRY(info_to_send(sender, target, signal, SI_USER, details));
   TRY(check_sending(sender, target, target.signals.pending, info));
   if (signal != 0) {
+    sender.kernel().processes().init->on_signal_sent(sender, target, signal);
     send_signal(target, info);
   }
   return {};

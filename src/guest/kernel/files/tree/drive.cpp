@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "guest/kernel/core/kernel.h"
+#include "guest/kernel/core/process.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/tree/pending_sync.h"
 #include "guest/kernel/files/tree/volume.h"
@@ -53,6 +54,12 @@ void Drive::note_change(Node& node, Node::Change change) {
   journal().note_attributes(node);
   journal_.note_change(kernel_.monotonic());
   write_back_.note_change();
+  if (change == Node::Change::kAny && volume_.will_lose_power()) {
+    while (!authors_in_journal_.empty() && journal_.has_committed(authors_in_journal_.begin()->first)) {
+      authors_in_journal_.erase(authors_in_journal_.begin());
+    }
+    note_author(authors_in_journal_[journal_.running()]);
+  }
   const Instant now = kernel_.now();
   if (change == Node::Change::kOnlyTimes &&
       now.time_since_epoch() / kTick == node.changed_at.time_since_epoch() / kTick) {
@@ -133,6 +140,25 @@ std::optional<Duration> Drive::oldest_unsynced_bytes() const {
 
 bool Drive::may_lose_bytes() const {
   return volume_.will_lose_power() || disk_.settings().failed_sync == scenario::Disk::FailedSync::kClean;
+}
+
+void Drive::note_author(Authors& authors) {
+  if (volume_.will_lose_power() && !kernel_.scheduler().idle()) {
+    const uint32_t process = kernel_.scheduler().current().process().origin;
+    authors.add(process, kernel_.now());
+    authors_.add(process, kernel_.now());
+  }
+}
+
+Authors Drive::authors_of_unsynced_changes() const {
+  Authors all;
+  for (const auto& [transaction, authors] : authors_in_journal_) {
+    all.add(journal_.has_committed(transaction) ? Authors{} : authors);
+  }
+  for (const RegularFile& file : unsynced_) {
+    all.add(file.unsynced_since() && !file.is_gone() ? file.authors() : Authors{});
+  }
+  return all;
 }
 
 void Drive::lose_unsynced_changes() {

@@ -537,6 +537,10 @@ void RegularFile::note_zeroing_at(uint64_t offset) {
 
 void RegularFile::note_age(uint64_t offset, uint64_t length) {
   if (is_on_disk()) {
+    if (volume().will_lose_power()) {
+      unsynced_since() ? void() : authors_.clear();
+      drive().note_author(authors_);
+    }
     ages_.note_change(Pages::touched_by(offset, length), volume().kernel().monotonic());
     losses_.settle(*pages(), pages()->touched_by(offset, length));
     if (PageSet& failed = drive().disk().failed; failed.count() > 0) [[unlikely]] {
