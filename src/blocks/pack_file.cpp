@@ -146,6 +146,15 @@ void PackFile::read(uint32_t first, MutableByteView blocks) const {
   if (end > table_.size()) {
     throw std::runtime_error(name_ + " lacks a block that a file needs");
   }
+  if (start_of(end) - start_of(first) == blocks.size()) {  // None is compressed.
+    read_at_(start_of(first), blocks);
+    for (uint32_t slot = first; slot < end; ++slot) {
+      if (block_sum(blocks.subspan((slot - first) * kBlockBytes, kBlockBytes)) != table_[slot].sum) {
+        throw_damaged();
+      }
+    }
+    return;
+  }
   Bytes stored(start_of(end) - start_of(first));
   read_at_(start_of(first), stored);
   for (uint32_t slot = first; slot < end; ++slot) {

@@ -341,6 +341,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   Session session{.host = join.host,
                   .address_book = {key_, id, join.addresses, std::clamp<Duration>(join.host_timeout, 20ms, 24h)}};
   session.address_book.asks_who = true;
+  session.address_book.is_local = use_ == FolderUse::kInResults;
   const OnExit give_back([this, number = own_numbers_.add(id, join.host)] { own_numbers_.remove(number); });
   const std::optional<uint64_t> caller = run->pick_up(join.is_by_deputy, session.address_book.host_timeout);
   if (!caller) {

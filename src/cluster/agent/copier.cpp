@@ -26,6 +26,12 @@ struct Unreachable : std::exception {
   Trouble trouble;
 };
 
+// From agents/hostN/runs/ID.
+std::filesystem::path folder_beside(const std::filesystem::path& own, HostId other) {
+  const std::filesystem::path agents = own.parent_path().parent_path().parent_path();
+  return agents / host_name(other) / own.parent_path().filename() / own.filename();
+}
+
 size_t threads_worth_using(const Obtain& request) {
   constexpr uint64_t kBytesWorthAConnection = 16 << 20;
   uint64_t bytes = 0;
@@ -204,6 +210,21 @@ void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
       return false;
     }
   };
+  // Local hosts lie side by side, and encryption and sockets would cost more than the copying itself.
+  const auto fetch_from_beside = [&](HostId source) {
+    return store_.fetch(file, [&](uint64_t offset, const auto& on_chunk) {
+      demand(file.length - offset);
+      return read_copy(folder_beside(store_.folder(), source) / file.name, offset, file.length - offset,
+                       [&](ByteView chunk) {
+                         demand(chunk.size());
+                         on_chunk(chunk);
+                       });
+    });
+  };
+  if (assignment_.session->address_book.is_local && engine::pack_at(file.name) && !stop.stop_requested() &&
+      std::ranges::any_of(wanted.sources, fetch_from_beside)) {
+    return;
+  }
   std::vector<HostId> sources = wanted.sources;
   sources.insert(sources.end(), wanted.outsiders.begin(), wanted.outsiders.end());
   if (std::ranges::any_of(source_order_.sorted(std::move(sources)), fetch) ||

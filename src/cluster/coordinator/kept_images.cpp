@@ -20,6 +20,19 @@ bool on_one_file_system(const fs::path& one, const fs::path& other) {
   return stat(one.c_str(), &first) == 0 && stat(other.c_str(), &second) == 0 && first.st_dev == second.st_dev;
 }
 
+// Whenever there is a second host, the first has a copy that is apart from this one.
+constexpr size_t kHostWithOriginals = 1;
+
+bool adopt_original(const SentStore& kept, const ContentId& id) {
+  const fs::path name = kept.path_of(id);
+  fs::create_directory(name.parent_path());
+  fs::remove(name);
+  fs::create_hard_link(rootfs::packed_folder() / id.name(), name);
+  sync_path(name);
+  // That also makes its parity.
+  return kept.reread(id);
+}
+
 }  // namespace
 
 void link_kept_images(const fs::path& results, const Setup& setup, const AddressBook& address_book) try {
@@ -37,7 +50,7 @@ void link_kept_images(const fs::path& results, const Setup& setup, const Address
     fs::create_directories(run);
     const SentStore own(run);
     for (const ContentId& id : images) {
-      if (!kept.seems_to_hold(id)) {
+      if (!kept.seems_to_hold(id) && !(host == kHostWithOriginals && adopt_original(kept, id))) {
         kept.receive(id, [&](const OnData& on_data) { sources.read(0, id, on_data); });
       }
       own.link_from(kept, id);

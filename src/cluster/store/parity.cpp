@@ -1,5 +1,6 @@
 #include "cluster/store/parity.h"
 
+#include <emmintrin.h>
 #include <fcntl.h>
 
 #include <algorithm>
@@ -31,13 +32,8 @@ static_assert(kStripeBytes % kChunkBytes == 0 && kChunkBytes % kBlockBytes == 0)
 // Not named as the folders of the files are, and left out of a host's inventory, since a file may be mostly holes.
 constexpr const char* kParityOfSentFolder = "large";
 
-// Each of its bytes, in the field of 256 elements that RAID 6 uses. No two of a column's powers of 2 are the same
-// there.
-template <class Word>
-Word twice(Word word) {
-  const Word tops = word & static_cast<Word>(0x8080'8080'8080'8080);
-  return ((word ^ tops) << 1) ^ ((tops >> 7) * 0x1d);
-}
+// In the field of 256 elements that RAID 6 uses. No two of a column's powers of 2 are the same there.
+uint8_t twice(uint8_t byte) { return (byte << 1) ^ (static_cast<int8_t>(byte) < 0 ? 0x1d : 0); }
 
 uint8_t times_power_of_two(uint8_t byte, uint64_t exponent) {
   for (; exponent > 0; --exponent) {
@@ -81,24 +77,28 @@ struct ParityStripe {
   [[nodiscard]] uint64_t size_of_block(uint64_t at) const {
     return at < length ? std::min(length - at, kBlockBytes) : 0;
   }
-  [[nodiscard]] bool has_block(uint64_t at, ByteView block) const { return hash64(block) == sums[at / kBlockBytes]; }
+  [[nodiscard]] bool has_block(uint64_t at, ByteView block) const {
+    return long_hash64(block) == sums[at / kBlockBytes];
+  }
 };
 
 namespace {
 
 // `checks` is a column's two blocks, from the place of the first byte.
 void add_to_column(uint8_t* checks, ByteView bytes) {
-  const auto add = [&]<class Word>(size_t at, Word word) {
-    copy_bytes(bytes_of(static_cast<Word>(load<Word>(checks + at) ^ word)), checks + at);
-    uint8_t* weighted = checks + kBlockBytes + at;
-    copy_bytes(bytes_of(static_cast<Word>(twice(load<Word>(weighted)) ^ word)), weighted);
-  };
   size_t at = 0;
-  for (; at + sizeof(uint64_t) <= bytes.size(); at += sizeof(uint64_t)) {
-    add(at, load<uint64_t>(&bytes[at]));
+  for (; at + sizeof(__m128i) <= bytes.size(); at += sizeof(__m128i)) {
+    auto* const plain = reinterpret_cast<__m128i*>(checks + at);
+    auto* const weighted = reinterpret_cast<__m128i*>(checks + kBlockBytes + at);
+    const __m128i added = _mm_loadu_si128(reinterpret_cast<const __m128i*>(&bytes[at]));
+    const __m128i before = _mm_loadu_si128(weighted);
+    const __m128i carries = _mm_cmplt_epi8(before, _mm_setzero_si128()) & _mm_set1_epi8(0x1d);
+    _mm_storeu_si128(plain, _mm_loadu_si128(plain) ^ added);
+    _mm_storeu_si128(weighted, _mm_add_epi8(before, before) ^ carries ^ added);
   }
   for (; at < bytes.size(); ++at) {
-    add(at, bytes[at]);
+    checks[at] ^= bytes[at];
+    checks[kBlockBytes + at] = twice(checks[kBlockBytes + at]) ^ bytes[at];
   }
 }
 
@@ -216,8 +216,14 @@ void ParityWriter::add(ByteView bytes) {
     const uint64_t filled = stripe.length % kBlockBytes;
     const ByteView part = bytes.first(std::min<uint64_t>(bytes.size(), kBlockBytes - filled));
     add_to_column(&stripe.checks[stripe.place_of(stripe.length)], part);
-    copy_bytes(part, &stripe.last_block[filled]);
-    stripe.sums[stripe.length / kBlockBytes] = hash64(ByteView(stripe.last_block).first(filled + part.size()));
+    // The next block will replace a whole one, unless the stripe ends with it.
+    const bool is_passing =
+        part.size() == kBlockBytes && bytes.size() >= 2 * kBlockBytes && stripe.length + kBlockBytes < kStripeBytes;
+    if (!is_passing) {
+      copy_bytes(part, &stripe.last_block[filled]);
+    }
+    stripe.sums[stripe.length / kBlockBytes] =
+        long_hash64(is_passing ? part : ByteView(stripe.last_block).first(filled + part.size()));
     stripe.length += part.size();
     bytes = bytes.subspan(part.size());
     if (stripe.length == kStripeBytes) {
