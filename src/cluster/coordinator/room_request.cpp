@@ -39,7 +39,8 @@ void describe_hosts(engine::PlanRequest& request, const Hosts& members, const St
     offer.disk = stock == nullptr ? host : first_on_disk.emplace(stock->disk, host).first->second;
     if (stock != nullptr) {
       // A run that goes on from time 0 keeps no checkpoint.
-      const uint64_t freed = stock->passing_bytes + (restores ? 0 : bytes_of_checkpoints(*stock));
+      const uint64_t freed =
+          stock->passing_bytes + bytes_of_final_files(*stock) + (restores ? 0 : bytes_of_checkpoints(*stock));
       memories[offer.machine].add(stock->memory_free_bytes, go ? stock->memory_held_bytes : 0);
       memories[offer.machine].has_had(go ? stock->memory_before_bytes : 0);
       disks[offer.disk].add(stock->disk_free_bytes, go ? freed : 0);

@@ -168,6 +168,16 @@ bool leave_every_run(Agent& agent, Caretakers& caretakers, std::atomic<uint64_t>
                             departure.problem(), run_folder(agent.data_folder(), run).string()));
     }
   }
+  const auto has_final_files = [&](const auto& each) {
+    return each.second.state() == kFree &&
+           !list_folder(run_folder(agent.data_folder(), each.first) / kFilesFolder).empty();
+  };
+  if (const auto runs = std::ranges::count_if(departures, has_final_files); runs > 0) {
+    agent.log(
+        fmt::format("{} keeps a copy of the guests' files of {} ended run{}, which no other host takes over. Before "
+                    "this disk goes, fetch what you need with `simclock files`",
+                    agent.data_folder().string(), runs, runs == 1 ? "" : "s"));
+  }
   return count(kStranded) == 0;
 } catch (const std::exception& error) {
   agent.log(fmt::format("not drained: {}", error.what()));

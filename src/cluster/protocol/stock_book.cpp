@@ -1,6 +1,8 @@
 #include "cluster/protocol/stock_book.h"
 
 #include <algorithm>
+#include <filesystem>
+#include <numeric>
 #include <utility>
 #include <vector>
 
@@ -20,6 +22,18 @@ uint64_t bytes_under(const Stock& stock, std::string_view prefix) {
 uint64_t bytes_of_checkpoints(const Stock& stock) { return bytes_under(stock, kCheckpointsFolder); }
 
 uint64_t bytes_of_logs(const Stock& stock) { return bytes_under(stock, kLogsFolder); }
+
+uint64_t bytes_of_final_files(const Stock& stock) {
+  std::map<std::filesystem::path, uint64_t> lengths;
+  // Checkpoints come first.
+  for (const auto& [name, length] : stock.inventory) {
+    if (is_final_file(name) || name.starts_with(kCheckpointsFolder)) {
+      lengths.try_emplace(std::filesystem::path(name).filename(), is_final_file(name) ? length : 0);
+    }
+  }
+  return std::transform_reduce(lengths.begin(), lengths.end(), uint64_t{0}, std::plus{},
+                               [](const auto& file) { return file.second; });
+}
 
 uint64_t bytes_of_run(const Stock& stock) { return stock.passing_bytes + bytes_under(stock, ""); }
 

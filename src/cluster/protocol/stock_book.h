@@ -7,6 +7,8 @@
 namespace simclock::cluster {
 
 uint64_t bytes_of_checkpoints(const Stock& stock);
+// Without the packs that a checkpoint has too. A run that goes on removes them all.
+uint64_t bytes_of_final_files(const Stock& stock);
 uint64_t bytes_of_logs(const Stock& stock);
 // All that the run takes of the host's disk.
 uint64_t bytes_of_run(const Stock& stock);

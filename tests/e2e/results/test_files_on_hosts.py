@@ -202,6 +202,21 @@ def test_a_detached_run_s_files_outlive_any_host_and_only_discard_removes_them(m
     assert "discard" in rig.command("files", run.dir, run.dir, out="late").wait(1).said
 
 
+def test_resume_in_a_new_folder_makes_the_copies_of_a_host_that_has_gone_since_the_end(make_rig, simclock):
+    rig = make_rig(4)
+    run = rig.start(random_writers(MIB, 4, keep="none")).wait()
+    rig.agents[0].terminate()
+    assert rig.agents.pop(0).wait() == 0
+    again = rig.resume(simclock.fresh_path("again"), run=run.summary["run"]).wait()
+    assert again.digest == run.digest and again.summary["copies"] == 2
+    for lost in [1, 2, 3]:
+        rig.kill_agent(lost)
+        out = simclock.fresh_path("out")
+        rig.command("files", run.dir, run.dir, out=out).wait()
+        assert all((out / f"db{i}/data").read_bytes() == random_data(f"db{i}", MIB) for i in range(4))
+        rig.start_agent(lost)
+
+
 def test_collect_counts_the_copies_of_files_and_mends_the_folder_from_them(simclock, tmp_path):
     cluster = start_cluster(simclock, tmp_path, 2)
     run = simclock.run(random_writers(MIB), cluster=cluster)
