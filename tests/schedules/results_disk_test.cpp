@@ -28,6 +28,23 @@ TEST(ResultsDisk, WhatAFailedSyncLeftIsWrittenAgain) {
   failures.expect_at_least(20);
 }
 
+TEST(ResultsDisk, AResumeThatFindsNoHostAfterAPowerLossHasAllTheOutputThatItShows) {
+  Tally shown;
+  for_each_seed(12, [&](uint64_t) {
+    Schedule schedule(2);
+    schedule.guests.intervals = 100;
+    schedule.guests.time_for_interval = 200ms;
+    Command& run = schedule.run();
+    schedule.run_for(3s);
+    schedule.cut_all_power();
+    run.machine.is_on = true;
+    // The audit holds the guests' output against the summary.
+    const Summary& summary = schedule.finish(schedule.resume(&run.machine));
+    shown += summary.status == "failed" && summary.virtual_seconds > 0 ? 1 : 0;
+  });
+  shown.expect_at_least(4);
+}
+
 TEST(Collect, AHostThatWasLeftOutIsNoSecondHistory) {
   for_each_seed(3, [](uint64_t) {
     Schedule schedule(3, 3);

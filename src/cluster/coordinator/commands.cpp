@@ -279,9 +279,10 @@ Summary resume_on_present_hosts(ResultsFolder& folder, const Invocation& invocat
 }
 
 // A summary lags behind the records if its coordinator died.
-void describe_folder(Summary& summary, const fs::path& results) try {
-  if (fs::exists(records::manifest_path(results))) {
-    const records::SavedRun run(results);
+void describe_folder(Summary& summary, const ResultsFolder& folder, bool has_found_run) try {
+  if (fs::exists(records::manifest_path(folder.path()))) {
+    has_found_run ? void() : mend_without_hosts(folder);
+    const records::SavedRun run(folder.path());
     describe_shown(summary, {.until = run.manifest.limit(),
                              .saved_until = run.manifest.on_two_hosts_until,
                              .totals = records::recount(run)});
@@ -333,13 +334,14 @@ Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
   try {
     summary = resume_on_present_hosts(folder, invocation, resumption, summary);
   } catch (const CannotResume& error) {
-    describe_folder(summary, folder.path());
+    const bool has_found_run = dynamic_cast<const RunNotFound*>(&error) == nullptr;
+    describe_folder(summary, folder, has_found_run);
     summary.status = "failed";
     summary.reason = error.what();
     summary.detached = false;
     summary.remedy = error.remedy;
     summary.cause = error.cause;
-    if (dynamic_cast<const RunNotFound*>(&error) != nullptr && is_false_start(folder, summary.cluster_file)) {
+    if (!has_found_run && is_false_start(folder, summary.cluster_file)) {
       summary.reason += "\nNothing of it is saved in this folder, so `simclock run` may use that again";
     }
     folder.write(summary);

@@ -4,9 +4,12 @@
 
 #include "base/error.h"
 #include "base/folders.h"
+#include "cluster/agent/machine.h"
 #include "cluster/coordinator/account.h"
 #include "cluster/coordinator/copy_survey.h"
+#include "cluster/coordinator/record_gatherer.h"
 #include "cluster/results/kept_setup.h"
+#include "cluster/store/disk.h"
 #include "records/analysis/shadow_layout.h"
 #include "scenario/limits.h"
 
@@ -124,10 +127,17 @@ void name_run_in(const ResultsFolder& folder, const Summary& summary) {
 void keep_setup(const ResultsFolder& folder, const std::string& file) try {
   const fs::path kept = records::records_folder(folder.path()) / kKeptSetupFile;
   if (!fs::exists(kept) || !setup_checksum(read_file(kept))) {
-    replace_file(kept, as_view(file));
+    write_file_durably(kept, as_view(file));
   }
 } catch (const std::system_error&) {
   return;
+}
+
+void mend_without_hosts(const ResultsFolder& folder) {
+  const auto setup = decode_setup(read_if_there(records::records_folder(folder.path()) / kKeptSetupFile));
+  if (setup && setup->build == build_id()) {
+    RecordGatherer(folder.path(), setup->scenario).close();
+  }
 }
 
 }  // namespace simclock::cluster

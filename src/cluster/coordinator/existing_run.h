@@ -27,6 +27,8 @@ void name_run_in(const ResultsFolder& folder, const Summary& summary);
 
 // `profile` replays the run from it, even when the hosts have gone. No run fails for the lack of it.
 void keep_setup(const ResultsFolder& folder, const std::string& file);
+// Writes again, from the folder's own records, the guests' output that a power loss has taken from it.
+void mend_without_hosts(const ResultsFolder& folder);
 
 // As collect_run, in a folder that is locked. After a Follower, it fetches only what that has not.
 Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary summary,
