@@ -84,6 +84,9 @@ class NewPack {
 
 // Room comes first. If that leaves packs waiting, their writers see to them, and so are held back.
 bool Keeper::work() {
+  if (tables_.header.is_abandoned) {
+    throw Abandoned();
+  }
   return remove_dead() || collect(kMostStoredWhileBehind) || write_one(Haste::kNone) || collect(kMostStoredForEachUsed);
 }
 
@@ -167,6 +170,7 @@ bool Keeper::remove_if_dead(PackNumber number) {
   } else {
     empty_and_remove(tables_.path_of(pack.serial));
     tables_.header.stored_bytes -= pack.summary.length;
+    ++tables_.header.packs_removed;
   }
   tables_.free_pack(number);
   return true;
@@ -263,12 +267,7 @@ void Keeper::unpin(PackNumber number) { tables_.unpin(number); }
 
 uint32_t Keeper::rings() const { return tables_.header.bell; }
 
-void Keeper::await_ring(uint32_t rings) const {
-  if (tables_.header.is_abandoned) {
-    throw Abandoned();
-  }
-  syscall(SYS_futex, &tables_.header.bell, FUTEX_WAIT, rings, nullptr);
-}
+void Keeper::await_ring(uint32_t rings) const { syscall(SYS_futex, &tables_.header.bell, FUTEX_WAIT, rings, nullptr); }
 
 void Keeper::abandon() {
   tables_.header.is_abandoned = true;

@@ -262,6 +262,8 @@ uint64_t Store::bytes_owned_by(GuestId guest) const { return uint64_t{tables_->o
 
 uint64_t Store::bytes_on_disk() const { return tables_->header.stored_bytes; }
 
+uint64_t Store::packs_removed() const { return tables_->header.packs_removed; }
+
 void set_host_store(const Store& store) { the_store = &store; }
 
 const Store& host_store() { return *the_store; }

@@ -60,6 +60,7 @@ class Store {
   // Of the blocks that this guest was the first to store, uncompressed.
   [[nodiscard]] uint64_t bytes_owned_by(GuestId guest) const;
   [[nodiscard]] uint64_t bytes_on_disk() const;
+  [[nodiscard]] uint64_t packs_removed() const;
 
  private:
   friend class Adoption;

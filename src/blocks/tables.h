@@ -80,6 +80,7 @@ struct Header {
   std::atomic<bool> is_abandoned;
   std::atomic<uint32_t> bell;  // A futex, which counts up whenever a Keeper may have work.
   std::atomic<uint64_t> stored_bytes;
+  std::atomic<uint64_t> packs_removed;
   alignas(64) std::atomic<BlockId> last_block;
 
   alignas(64) Lock lock;

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/task.h"
+#include "blocks/listing.h"
 #include "engine/images/spooled_pack.h"
 #include "engine/piece_label.h"
 #include "engine/planner.h"
@@ -116,7 +117,9 @@ struct CheckpointWritten {
   // A worker first sends one with nothing else for each such pack. The engine reports them among the pieces.
   std::optional<SpooledPack> spooled;
   PieceLabel label;
-  SIMCLOCK_FIELDS(worker, at, label, pieces, packs, began, fits, memory_bytes, went_on, spool_wanted, spooled)
+  blocks::PackIds block_packs;  // That the worker has pinned. The engine reports the new ones among the pieces too.
+  SIMCLOCK_FIELDS(worker, at, label, pieces, packs, began, fits, memory_bytes, went_on, spool_wanted, spooled,
+                  block_packs)
 };
 
 // Follows the worker's last segment. A hold or checkpoint that is still open will never be answered.
@@ -245,6 +248,8 @@ class HostEngine {
   void expect_beats();
 
   [[nodiscard]] HostProgress progress() const;
+  // For each of its guests. A block that several have counts for the first to store it.
+  [[nodiscard]] std::map<GuestId, uint64_t> bytes_in_blocks() const;
   // Each that waits for another counts on within 100 ms of this call. Workers that have ended, or that `on_event` keeps
   // waiting, are left out.
   std::vector<Pulse> take_pulses();

@@ -1,2 +1,2 @@
-simclock_library(guest LINKS simclock_events)
+simclock_library(guest LINKS simclock_blocks simclock_events)
 simclock_add_subfolders(.)

@@ -14,6 +14,7 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/serialize.h"
+#include "blocks/store.h"
 #include "guest/bundle_time.h"
 #include "guest/kernel/process_guest.h"
 #include "guest/machine/machine.h"
@@ -145,6 +146,8 @@ class Runner {
     guest::give_bundle_time(folder_.path / "bundle");
     const guest::World world(std::move(scenario), {folder_.path / "bundle", scratch}, traced);
     guest::set_world(world);
+    const blocks::Store store(blocks::Store::create(scratch, 1));
+    blocks::set_host_store(store);
     guest::sightings::prepare();
     guest::prepare_process_guests(variation.host);
     Testbed testbed(state, {std::chrono::microseconds{request_.latency_us}, variation.cut_seed, variation.print});

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "guest/kernel/process_guest.h"
+#include "plain_image.h"
 
 namespace simclock::testing {
 namespace {
@@ -17,21 +18,6 @@ namespace {
 constexpr size_t kDestinationOffset = 16;
 // Random grants last up to 2 to this power nanoseconds, and each power is as likely as any other.
 constexpr uint64_t kLongestCutBits = 20;
-
-struct StringSink final : ByteSink {
-  void write(ByteView bytes) override { text += as_text(bytes); }
-  std::string text;
-};
-
-struct StringSource final : ByteSource {
-  explicit StringSource(std::string_view text) : rest(as_view(text)) {}
-  void read(MutableByteView bytes) override {
-    ensure(bytes.size() <= rest.size(), "a restore read more than was saved");
-    std::ranges::copy(rest.first(bytes.size()), bytes.begin());
-    rest = rest.subspan(bytes.size());
-  }
-  ByteView rest;
-};
 
 // The first twelve packed arenas are then over 16 MiB apart. So a dead pointer whose low three bytes have been written
 // over does not pass for a pointer into another guest's.
@@ -59,12 +45,11 @@ Testbed::Testbed(RunState& state, const Options& options)
   state.members.resize(guest::world().scenario().guests.size());
   state.end = std::min(state.end, Instant{guest::world().scenario().duration});
   for (GuestId id = 0; id < state.members.size(); ++id) {
-    const std::string image = std::exchange(state.members[id].image, {});
-    StringSource source(image);
+    PlainImage source(std::exchange(state.members[id].image, {}));
     const uint32_t slot = slots_.emplace_back(slot_of(id));
-    guests_.push_back(image.empty() ? guest::start_process_guest(id, slot)
-                                    : guest::restore_process_guest(id, slot, source));
-    ensure(source.rest.empty(), "a restore read less than was saved");
+    guests_.push_back(source.text.empty() ? guest::start_process_guest(id, slot)
+                                          : guest::restore_process_guest(id, slot, source));
+    ensure(source.unread() == 0, "a restore read less than was saved");
     if (state.members[id].settled) {
       restored_as_settled_.insert(id);
     }
@@ -108,7 +93,7 @@ void Testbed::grant(Instant horizon) {
 
 void Testbed::save() {
   for (GuestId id = 0; id < guests_.size(); ++id) {
-    StringSink sink;
+    PlainImage sink;
     guests_[id]->save(sink);
     state_.members[id].image = std::move(sink.text);
   }

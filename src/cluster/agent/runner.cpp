@@ -362,6 +362,7 @@ void Runner::report_until(const std::stop_token& stop) {
       measured_at = WallClock::now();
       is_slow = slowest_clock(progress) - std::exchange(measured_clock, slowest_clock(progress)) < kTellEvery;
       memory_bytes_ = watch_.measure().memory_bytes;
+      workplace_->stocktaker.note_blocks(engine_->bytes_in_blocks());
       workplace_->stocktaker.note_workers(share_, memory_bytes_, slowest_clock(progress));
       if (const auto shortage = memory_gauge.find_shortage(memory_bytes_);
           shortage && !engine_->give_up_spare_memory()) {
@@ -550,6 +551,7 @@ void Runner::on_event(const engine::CheckpointWritten& event) {
   workplace_->stocktaker.note_images(event.memory_bytes);
   if (++writing_.workers_done == workers_) {
     workplace_->log.hurry();
+    workplace_->stocktaker.note_blocks(engine_->bytes_in_blocks());
     workplace_->stocktaker.tell();
     answer.cost = writing_.went_on - writing_.since;
     tell(std::move(answer));
@@ -581,6 +583,7 @@ void Runner::on_event(const engine::Broken& event) {
   switch (event.cause) {
     case Cause::kGuestsFillDisk:
       if (workplace_ != nullptr) {
+        workplace_->stocktaker.note_blocks(engine_->bytes_in_blocks());
         workplace_->stocktaker.tell();
       }
       return give_up({Trouble::Kind::kShortOfDisk, event.reason});

@@ -45,6 +45,13 @@ void Stocktaker::note_images(const std::map<GuestId, uint64_t>& memory_bytes) {
   }
 }
 
+void Stocktaker::note_blocks(const std::map<GuestId, uint64_t>& bytes_by_guest) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [guest, bytes] : bytes_by_guest) {
+    seen_.blocks[guest] = bytes;
+  }
+}
+
 void Stocktaker::note_workers(Share share, uint64_t memory_bytes, Instant clock) {
   const std::scoped_lock lock(mutex_);
   seen_.memory_bytes += memory_bytes - std::exchange(memory_by_share_[share], memory_bytes);
@@ -98,7 +105,7 @@ Stock Stocktaker::take_stock() {
   for (const auto& [guest, weight] : seen.weights) {
     // An image also has the memory of the guest's own processes, which the workers' does not.
     const uint64_t memory = std::max<uint64_t>(seen.memory_bytes * (weight / all_weights), seen.images[guest]);
-    stock.guests[guest] = {memory, bytes_taken_by(seen.folders[guest])};
+    stock.guests[guest] = {memory, bytes_taken_by(seen.folders[guest]) + seen.blocks[guest]};
     file_bytes += stock.guests[guest].file_bytes;
   }
   file_bytes_ = file_bytes;

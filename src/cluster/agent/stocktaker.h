@@ -19,6 +19,8 @@ class Stocktaker {
   void note_guests(const engine::Plan& plan, Share share, const std::filesystem::path& scratch);
   // How much memory each had in a checkpoint, which is all that tells the guests of a host apart.
   void note_images(const std::map<GuestId, uint64_t>& memory_bytes);
+  // How much each has in the store of blocks, beside what is in its folder.
+  void note_blocks(const std::map<GuestId, uint64_t>& bytes_by_guest);
   void note_workers(Share share, uint64_t memory_bytes, Instant clock);
   // Guests' own processes and VMs hold memory that cannot be counted while they run. It shows once `end_workers` has
   // given it back.
@@ -38,6 +40,7 @@ class Stocktaker {
     std::map<GuestId, std::string> folders;
     std::map<GuestId, uint64_t> weights;
     std::map<GuestId, uint64_t> images;
+    std::map<GuestId, uint64_t> blocks;
     uint64_t memory_bytes = 0;
     uint64_t free_at_start = 0;
     Instant clock;

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/serialize.h"
+#include "engine/host/block_keeper.h"
 #include "engine/host/program_copier.h"
 #include "engine/host/relay_thread.h"
 #include "engine/host/worker_process.h"
@@ -44,7 +45,8 @@ struct HostEngine::State {
         descriptors(shared ? Exchange::open(*shared)
                            : Exchange::create(job.plan, job.host, job.cpus, sharing_for(job))),
         exchange(job.plan, job.host, descriptors),
-        writing_cores(job.spare_cores, exchange.local_workers().size()) {}
+        writing_cores(job.spare_cores, exchange.local_workers().size()),
+        blocks(job, exchange.local_workers().size(), this->on_event) {}
 
   void order(const WorkerCommand& order) {
     const std::lock_guard lock(ordering);
@@ -72,6 +74,8 @@ struct HostEngine::State {
   std::map<WorkerId, Instant> reported_clocks;
   std::optional<ProgramCopier> copier;
   WritingCores writing_cores;
+  BlockKeeper blocks;
+  std::vector<GuestId> guests;
   std::list<Spool> spools;
   std::list<WorkerProcess> processes;
   std::optional<RelayThread> relay;
@@ -91,9 +95,10 @@ HostEngine::HostEngine(const HostJob& job, std::map<uint32_t, std::unique_ptr<Pe
   for (const WorkerId worker : state_->exchange.local_workers()) {
     if (job.plan.workers[worker].host == job.host) {
       state_->exchange.desk(state_->exchange.local_index_of(worker)).permitted_until = job.permitted_until;
-      state_->processes.emplace_back(job.worker_program, worker, job_file, state_->descriptors,
-                                     state_->spools.emplace_back(state_->writing_cores, job.scratch_folder),
-                                     state_->on_event);
+      std::ranges::copy(job.plan.workers[worker].guests, std::back_inserter(state_->guests));
+      state_->processes.emplace_back(
+          job.worker_program, worker, job_file, state_->descriptors,
+          state_->spools.emplace_back(state_->writing_cores, state_->blocks, job.scratch_folder), state_->on_event);
     }
   }
   if (!peers.empty() && !state_->processes.empty()) {
@@ -107,6 +112,7 @@ void HostEngine::kill_workers() {
   for (WorkerProcess& process : state_->processes) {
     process.kill();
   }
+  state_->blocks.abandon();
 }
 
 MemoryAddress HostEngine::memory_address() const {
@@ -121,6 +127,7 @@ void HostEngine::request_hold() { state_->order({WorkerCommand::Kind::kHold}); }
 
 void HostEngine::checkpoint(network::CheckpointNumber number, Instant at, const std::filesystem::path& folder,
                             Instant committed, uint64_t spare_bytes) {
+  state_->blocks.begin_checkpoint(committed);
   state_->order({WorkerCommand::Kind::kCheckpoint, at, folder.string(), committed,
                  spare_bytes / std::max<size_t>(state_->spools.size(), 1), number});
 }
@@ -189,6 +196,14 @@ std::vector<Pulse> HostEngine::take_pulses() {
 
 std::vector<TracedCall> HostEngine::last_calls(uint32_t worker, GuestId guest) const {
   return state_->exchange.call_ring(state_->exchange.local_index_of(worker)).of(guest);
+}
+
+std::map<GuestId, uint64_t> HostEngine::bytes_in_blocks() const {
+  std::map<GuestId, uint64_t> bytes;
+  for (const GuestId guest : state_->guests) {
+    bytes[guest] = state_->blocks.store().bytes_owned_by(guest);
+  }
+  return bytes;
 }
 
 HostProgress HostEngine::progress() const {

@@ -58,9 +58,6 @@ class Spool::Writing {
   ~Writing() {
     running_.clear();
     munmap(mapped_.data(), mapped_.size());
-    for (const std::string& replaced : borrowed_) {
-      unlink(replaced.c_str());
-    }
   }
 
   void begin(SpooledPack pack, const std::stop_token& stop) {
@@ -72,9 +69,6 @@ class Spool::Writing {
       mapped_ = {static_cast<uint8_t*>(start), spool_.size_};
     }
     names_.push_back(pack.name);
-    for (const BorrowedBlocks& blocks : pack.borrowed) {
-      borrowed_.insert(blocks.file.replaced);
-    }
     const auto write = [this, stop](const SpooledPack& pack, std::unique_lock<WritingCores> /*core*/) {
       const SpoolSlots slots(mapped_);
       const OnExit free(
@@ -98,6 +92,13 @@ class Spool::Writing {
     if (!report.fits) {
       has_failed_ = true;
     }
+    unless_failed([&] {
+      spool_.blocks_.add_to_checkpoint(report, spool_.folder_, disk_, [this](WrittenPack pack) {
+        names_.push_back(pack.name);
+        written_.push_back(std::move(pack));
+      });
+    });
+    spool_.blocks_.unpin(std::exchange(report.block_packs, {}));
     while (!running_.empty()) {
       await_oldest();
     }
@@ -118,6 +119,8 @@ class Spool::Writing {
   void unless_failed(const std::function<void()>& work) {
     try {
       has_failed_ ? void() : work();
+    } catch (const blocks::Abandoned&) {
+      throw;
     } catch (const std::exception& error) {
       const auto* of_system = dynamic_cast<const std::system_error*>(&error);
       if (!has_failed_.exchange(true) && (of_system == nullptr || !is_lack_of_room(*of_system))) {
@@ -139,13 +142,13 @@ class Spool::Writing {
   std::atomic<bool> has_failed_ = false;
   std::optional<std::string> failure_;
   std::vector<std::string> names_;
-  std::set<std::string> borrowed_;
   std::vector<WrittenPack> written_;
   std::deque<std::future<std::optional<WrittenPack>>> running_;
 };
 
-Spool::Spool(WritingCores& cores, std::filesystem::path scratch)
+Spool::Spool(WritingCores& cores, BlockKeeper& blocks, std::filesystem::path scratch)
     : cores_(cores),
+      blocks_(blocks),
       scratch_(std::move(scratch)),
       memory_(check_call(memfd_create("simclock-spool", MFD_CLOEXEC), "cannot make a spool")) {}
 
@@ -184,6 +187,8 @@ void Spool::write(CheckpointWritten part, const std::function<void(EngineEvent)>
     thread_ = std::jthread([this, &then](const std::stop_token& stop) {
       try {
         serve_checkpoint(then, stop);
+      } catch (const blocks::Abandoned&) {
+        // The workers have been killed.
       } catch (const std::exception& error) {
         stop.stop_requested() ? void() : then(Broken{Broken::Cause::kWorkerDied, error.what()});
       }

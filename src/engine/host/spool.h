@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/file_descriptor.h"
+#include "engine/host/block_keeper.h"
 #include "engine/worker/agent_line.h"
 
 namespace simclock::engine {
@@ -40,10 +41,11 @@ class WritingCores {
 // Fresh memory costs more than writing does, so the agent makes it ready beforehand, by what the last checkpoint took.
 class Spool {
  public:
-  Spool(WritingCores& cores, std::filesystem::path scratch);
+  Spool(WritingCores& cores, BlockKeeper& blocks, std::filesystem::path scratch);
   ~Spool();
 
   [[nodiscard]] int descriptor() const { return memory_.get(); }
+  [[nodiscard]] const BlockKeeper& blocks() const { return blocks_; }
 
   // Until the first checkpoint, it goes by the worker's memory.
   void expect_state(uint64_t bytes, const std::function<uint64_t()>& most_bytes);
@@ -64,6 +66,7 @@ class Spool {
   void resize(uint64_t wanted, const std::stop_token& stop);
 
   WritingCores& cores_;
+  BlockKeeper& blocks_;
   std::filesystem::path scratch_;  // Where the guests' files are.
   FileDescriptor memory_;
   std::mutex mutex_;

@@ -15,6 +15,7 @@ enum WorkerDescriptor : int {
   kRelayBell,
   kTaskMemory,
   kSpoolMemory,
+  kBlockMemory,
 };
 
 void write_frame(const FileDescriptor& socket, const std::string& frame);

@@ -90,6 +90,8 @@ void begin_step_log(const HostJob& job, const Lookaheads& lookaheads, WorkerId i
   exchange.core_scheduler().join(exchange.local_index_of(id));
   raise_descriptor_limit();
 
+  const blocks::Store store(FileDescriptor(kBlockMemory), exchange.local_index_of(id));
+  blocks::set_host_store(store);
   guest::set_world(world);
   guest::listings::prepare();
   guest::sightings::prepare();

@@ -22,9 +22,6 @@ struct ChunkHash {
   bool operator==(const ChunkHash&) const = default;
 };
 
-// For a file's block, which is found by its place in the file.
-inline constexpr ChunkHash kUnhashed;
-
 using LineHashes = std::array<uint64_t, kLinesInAPage>;
 
 LineHashes hash_lines(const uint8_t* page);

@@ -58,7 +58,7 @@ void ChunkIndex::add_chunk(PackId pack, uint32_t number, const std::optional<Chu
   }
   holder.chunks[number].length = length;
   holder.holds_patches = !hash;
-  if (hash && *hash != kUnhashed) {
+  if (hash) {
     holder.chunks[number].hash = *hash;
     places_.insert_or_assign(hash->low, Place{&holder, number});
   }

@@ -1,7 +1,5 @@
 #include "engine/images/image_reader.h"
 
-#include <fcntl.h>
-
 #include <numeric>
 #include <stdexcept>
 
@@ -11,15 +9,13 @@ namespace {
 // Each pack is read in order, but for chunks that several guests share.
 constexpr size_t kFramesKept = 256;
 constexpr size_t kFramesKeptForAPack = 2;
-// Fewer are gathered in memory sooner than they are copied by a call of their own.
-constexpr size_t kLeastBlocksCopied = 4;
 
-ChunkSpan take_first(std::span<ChunkSpan>& spans, uint32_t most = 1) {
+ChunkSpan take_first(std::span<ChunkSpan>& spans) {
   if (spans.empty()) {
     throw std::runtime_error("a guest's checkpoint is cut short");
   }
   ChunkSpan& rest = spans.front();
-  const ChunkSpan first{rest.pack, rest.first, std::min(rest.count, most)};
+  const ChunkSpan first{rest.pack, rest.first, 1};
   rest = {rest.pack, rest.first + first.count, rest.count - first.count};
   spans = spans.subspan(rest.count == 0 ? 1 : 0);
   return first;
@@ -41,6 +37,14 @@ void ImageReader::restore(GuestId guest, const std::vector<ChunkSpan>& recipe,
   guest_ = guest;
   begin({.chunks = recipe});
   begin(Recipe::read_from(*this));
+  if (!recipe_.block_packs.empty()) {
+    blocks::PackIds packs;
+    for (const auto& [number, id] : recipe_.block_packs) {
+      packs[number] = id;
+    }
+    (adoption_ ? *adoption_ : adoption_.emplace(blocks::host_store(), std::bind_front(&ImageReader::path_of, this)))
+        .begin(packs, guest);
+  }
   restore(*this);
 }
 
@@ -65,34 +69,17 @@ void ImageReader::read(MutableByteView bytes) {
   }
 }
 
-// What is copied is not checked here. The guest's file does that by its sums, when it is read.
-BlockMask ImageReader::read_blocks(const StretchToRestore& blocks) {
-  StoredStretch& stored = memory_.stretches[guest_].emplace_back(StoredStretch{blocks.stretch});
-  std::map<PackId, FileDescriptor> files;
-  const auto copy = [&](size_t first, const ChunkSpan& span) {
-    const std::optional<uint64_t> offset = open(span.pack).plain_offset_of(span.first, span.count);
-    if (offset && !files.contains(span.pack)) {
-      files[span.pack] = FileDescriptor::open(paths_.at(span.pack), O_RDONLY);
-    }
-    return offset && blocks.copy(first, span.count, files[span.pack].get(), *offset);
-  };
-  BlockMask in_room = 0;
-  for_each_run(blocks.stretch.with_data(), [&](size_t index, size_t count) {
-    for (const size_t end = index + count; index < end;) {
-      const ChunkSpan span = take_first(chunks_, end - index);
-      const bool is_copied = span.count >= kLeastBlocksCopied && copy(index, span);
-      for (uint32_t chunk = span.first; chunk < span.first + span.count; ++chunk, ++index) {
-        if (!is_copied) {
-          copy_bytes(chunk_at({span.pack, chunk, 1}), &blocks.room[index * kSummedBytes]);
-          in_room |= mask_of(index, 1);
-        }
-        memory_.chunks.add_chunk(span.pack, chunk, kUnhashed, kSummedBytes);
-      }
-      chunks_read_ += span.count;
-      extend(stored.chunks, span);
-    }
-  });
-  return in_room;
+void ImageReader::read_blocks(std::span<uint32_t> blocks) {
+  std::vector<blocks::Place> places(blocks.size());
+  read({reinterpret_cast<uint8_t*>(places.data()), blocks.size_bytes()});
+  adoption_.value().adopt(places, blocks);
+}
+
+const std::string& ImageReader::path_of(PackId pack) const {
+  if (!paths_.contains(pack)) {
+    throw std::runtime_error("a checkpoint does not list " + pack_name(pack) + ", which it needs");
+  }
+  return paths_.at(pack);
 }
 
 ByteView ImageReader::next_chunk() {
@@ -134,10 +121,7 @@ const PackReader& ImageReader::open(PackId pack) {
   if (const auto opened = packs_.find(pack); opened != packs_.end()) {
     return opened->second;
   }
-  if (!paths_.contains(pack)) {
-    throw std::runtime_error("a checkpoint does not list " + pack_name(pack) + ", which it needs");
-  }
-  const PackReader& reader = packs_.try_emplace(pack, paths_.at(pack)).first->second;
+  const PackReader& reader = packs_.try_emplace(pack, path_of(pack)).first->second;
   const std::vector<uint16_t>& lengths = reader.table().chunk_lengths;
   memory_.chunks.add_pack(pack, at_);
   memory_.chunks.set_size(pack, reader.stored_bytes(), std::accumulate(lengths.begin(), lengths.end(), uint64_t{0}));

@@ -4,6 +4,8 @@
 #include <list>
 #include <map>
 
+#include "base/file_blocks.h"
+#include "blocks/adoption.h"
 #include "engine/images/image_memory.h"
 #include "engine/images/recipe.h"
 
@@ -27,7 +29,8 @@ class ImageReader final : public ByteSource, public BlockSource {
   };
 
   void read(MutableByteView bytes) override;
-  BlockMask read_blocks(const StretchToRestore& blocks) override;
+  void read_blocks(std::span<uint32_t> blocks) override;
+  [[nodiscard]] const std::string& path_of(PackId pack) const;
   void begin(Recipe recipe);
   // Each result is good until the next call.
   ByteView next_chunk();
@@ -42,6 +45,7 @@ class ImageReader final : public ByteSource, public BlockSource {
   std::map<PackId, PackReader> packs_;
   std::list<Frame> frames_;  // The last to be used comes first.
   std::map<std::pair<PackId, uint32_t>, std::list<Frame>::iterator> frames_by_place_;
+  std::optional<blocks::Adoption> adoption_;  // From the first file on.
   GuestId guest_ = 0;
   Recipe recipe_;
   // What is left of it.

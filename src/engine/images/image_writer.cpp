@@ -19,29 +19,6 @@ constexpr size_t kPagesAlwaysPatchable = 4096;
 constexpr uint8_t kCheckpointsPatchable = 8;
 // A position is a page's number, below a count of the times that addresses have gone back, as for each process.
 constexpr uint64_t kPositionsInASweep = uint64_t{1} << 36;
-// So few are read sooner than another pack is synced.
-constexpr size_t kBlocksReadBeforeBorrowing = 256;
-
-void check_sums(const StretchToSave& blocks) {
-  std::array<uint8_t, kSummedBytes> block;
-  for (size_t index = 0; index < Stretch::kBlocks; ++index) {
-    blocks.read(blocks.stretch.offset_of(index), block);
-    ensure(block_sum(block) == blocks.stretch.sums[index], "a checkpoint would have missed a change to a guest's file");
-  }
-}
-
-using Places = std::array<ChunkSpan, Stretch::kBlocks>;
-
-Places places_of(const StoredStretch& stored) {
-  Places places;
-  BlockMask rest = stored.stretch.with_data();
-  for (const ChunkSpan& span : stored.chunks) {
-    for (uint32_t chunk = span.first; chunk < span.first + span.count; ++chunk, rest &= rest - 1) {
-      places[std::countr_zero(rest)] = {span.pack, chunk, 1};
-    }
-  }
-  return places;
-}
 
 }  // namespace
 
@@ -63,12 +40,12 @@ ImageWriter::ImageWriter(ImageMemory& memory, std::filesystem::path folder, Chec
 
 StoredImage ImageWriter::add(GuestId guest, const std::function<void(ByteSink&)>& save) {
   // Whatever happens, no page may be remembered from an earlier save than the last.
-  image_ = {.guest = guest,
-            .old_pages = std::exchange(memory_.pages[guest], {}),
-            .old_stretches = std::exchange(memory_.stretches[guest], {})};
+  image_ = {.guest = guest, .old_pages = std::exchange(memory_.pages[guest], {})};
   save(*this);
   memory_.pages[guest] = std::move(image_.pages);
-  memory_.stretches[guest] = std::move(image_.stretches);
+  for (const auto& [number, id] : listing_ ? listing_->take_packs() : blocks::PackIds{}) {
+    image_.recipe.block_packs.push_back({number, id});
+  }
   const uint64_t memory_bytes = image_.bytes;
   const Recipe recipe = std::exchange(image_.recipe, {});
   recipe.write_to(*this);
@@ -80,6 +57,9 @@ StoredImage ImageWriter::add(GuestId guest, const std::function<void(ByteSink&)>
     for (const ChunkSpan& span : *spans) {
       image.packs.insert(span.pack);
     }
+  }
+  for (const BlockPack& pack : recipe.block_packs) {
+    image.packs.insert(pack.id);
   }
   return image;
 }
@@ -268,75 +248,25 @@ void ImageWriter::write_named(uint64_t name, const std::function<void()>& write_
   named_[key] = std::exchange(spans, std::move(before));
 }
 
-BlockMask ImageWriter::write_blocks(const StretchToSave& blocks) {
+void ImageWriter::write_blocks(std::span<const uint32_t> blocks, bool is_memory) {
   if (failure_) {
-    return 0;
+    return;
   }
-  if (doubts_unchanged_pages()) {
-    check_sums(blocks);
-  }
-  const Stretch& stretch = blocks.stretch;
-  StoredStretch stored = take_old_version(stretch);
-  const StoredStretch*& twin = stretches_by_sums_[long_hash64(bytes_of(stretch.sums))];
-  BlockMask borrowed = 0;
-  if (stored.stretch.sums != stretch.sums || !memory_.chunks.use(stored.chunks)) {
-    try {
-      if (twin != nullptr && twin->stretch.sums == stretch.sums) {
-        stored.chunks = twin->chunks;
-      } else {
-        borrowed = store_changes(blocks, stored);
-      }
-    } catch (const std::system_error&) {
-      failure_ = std::current_exception();
-      return 0;
-    }
-  }
-  stored.stretch = stretch;
-  for (const ChunkSpan& span : stored.chunks) {
-    list(span);
-    image_.bytes += blocks.is_memory ? span.count * kSummedBytes : 0;
-  }
-  twin = &image_.stretches.emplace_back(std::move(stored));
-  return borrowed;
+  blocks::Listing& listing = listing_ ? *listing_ : listing_.emplace(blocks::host_store());
+  std::array<blocks::Place, kLongestChunk / sizeof(blocks::Place)> places;
+  ensure(blocks.size() <= places.size(), "a part of a file's list is longer than a chunk");
+  std::ranges::transform(blocks, places.begin(), [&](blocks::BlockId block) { return listing.place_of(block); });
+  write(bytes_of(places).first(blocks.size_bytes()));
+  image_.bytes += is_memory ? (blocks.size() - std::ranges::count(blocks, blocks::kZeros)) * blocks::kBlockBytes : 0;
 }
 
-StoredStretch ImageWriter::take_old_version(const Stretch& stretch) {
-  const auto place_of = [](const Stretch& one) { return std::pair(one.file, one.first_block); };
-  std::deque<StoredStretch>& old = image_.old_stretches;
-  while (!old.empty() && place_of(old.front().stretch) < place_of(stretch)) {
-    old.pop_front();
+bool ImageWriter::has_room_for(uint64_t bytes) {
+  try {
+    failure_ ? void() : packs_.demand_room(bytes);
+  } catch (const std::system_error&) {
+    failure_ = std::current_exception();
   }
-  return !old.empty() && place_of(old.front().stretch) == place_of(stretch) ? std::move(old.front()) : StoredStretch{};
-}
-
-BlockMask ImageWriter::store_changes(const StretchToSave& blocks, StoredStretch& stored) {
-  const Stretch& stretch = blocks.stretch;
-  const auto is_unchanged = [&](size_t index) { return stored.stretch.sums[index] == stretch.sums[index]; };
-  const auto kind_of = [&](size_t index) {
-    return is_unchanged(index) ? NewPacks::Kind::kLasting : NewPacks::Kind::kChanged;
-  };
-  Places places = places_of(stored);
-  BlockMask missing = 0;
-  for_each_block(stretch.with_data(), [&](size_t index) {
-    missing |= is_unchanged(index) && memory_.chunks.use({&places[index], 1}) ? 0 : mask_of(index, 1);
-  });
-  const BlockMask borrowed =
-      packs_.can_borrow() && blocks_read_ >= kBlocksReadBeforeBorrowing ? missing & blocks.lendable : 0;
-  for_each_block(borrowed, [&](size_t index) {
-    places[index] = packs_.borrow(kind_of(index), blocks.paths, stretch.offset_of(index), stretch.sums[index]);
-  });
-  for_each_run(missing & ~borrowed, [&](size_t first, size_t count) {
-    static std::array<uint8_t, Stretch::kBytes> room;
-    blocks.read(stretch.offset_of(first), std::span(room).first(count * kSummedBytes));
-    blocks_read_ += count;
-    for (size_t done = 0; done < count; ++done) {
-      places[first + done] =
-          packs_.add(kind_of(first + done), kUnhashed, std::span(room).subspan(done * kSummedBytes, kSummedBytes));
-    }
-  });
-  stored.chunks.clear();
-  for_each_block(stretch.with_data(), [&](size_t index) { extend(stored.chunks, places[index]); });
-  return borrowed;
+  return !failure_;
 }
 
 ChunkSpan ImageWriter::find_or_store(const ChunkHash& hash, ByteView chunk) {

@@ -1,13 +1,16 @@
 #pragma once
 
 // A guest's image is what it writes to be saved. Each write is cut into chunks, and only chunks that no earlier image
-// of the worker had are stored, or patches to them. The image's Recipe is stored in the same way.
+// of the worker had are stored, or patches to them. The image's Recipe is stored in the same way. Of its
+// files it has only the places of their blocks, which lie in packs of their own.
 
 #include <filesystem>
 #include <functional>
 #include <optional>
 #include <set>
 
+#include "base/file_blocks.h"
+#include "blocks/listing.h"
 #include "engine/images/image_memory.h"
 #include "engine/images/new_packs.h"
 #include "engine/images/recipe.h"
@@ -32,6 +35,8 @@ class ImageWriter final : public ByteSink, public BlockSink {
   std::vector<WrittenPack> finish();
 
   [[nodiscard]] NewPacks& new_packs() { return packs_; }
+  // Whatever becomes of the checkpoint, these must be unpinned.
+  [[nodiscard]] blocks::PackIds block_packs() const { return listing_ ? listing_->pinned() : blocks::PackIds{}; }
 
  private:
   // The one that is being written.
@@ -42,16 +47,15 @@ class ImageWriter final : public ByteSink, public BlockSink {
     uint64_t bytes = 0;
     std::deque<StoredPage> pages;
     std::deque<StoredPage> old_pages;  // Those that it has not passed yet.
-    std::deque<StoredStretch> stretches;
-    std::deque<StoredStretch> old_stretches;
-    size_t doubted_pages = 0;  // The next so many were called unchanged.
+    size_t doubted_pages = 0;          // The next so many were called unchanged.
   };
 
   void write(ByteView bytes) override;
   void write_pages(Origin origin, ByteView pages) override;
   bool repeat_pages(Origin origin, size_t bytes) override;
   void write_named(uint64_t name, const std::function<void()>& write_them) override;
-  BlockMask write_blocks(const StretchToSave& blocks) override;
+  void write_blocks(std::span<const uint32_t> blocks, bool is_memory) override;
+  bool has_room_for(uint64_t bytes) override;
   template <class Step>
   void for_each_chunk(ByteView bytes, Step step);
   void hash_ahead(ByteView pages, std::span<ChunkHash> hashes);
@@ -63,17 +67,13 @@ class ImageWriter final : public ByteSink, public BlockSink {
   [[nodiscard]] bool is_worth_patching(const StoredPage& page) const;
   void store_page(StoredPage& page, const ChunkHash& hash, ByteView contents);
   bool store_as_patch(StoredPage& page, ByteView contents);
-  StoredStretch take_old_version(const Stretch& stretch);
-  // Returns the blocks that it has borrowed.
-  BlockMask store_changes(const StretchToSave& blocks, StoredStretch& stored);
   ChunkSpan find_or_store(const ChunkHash& hash, ByteView chunk);
 
   ImageMemory& memory_;
   decltype(ImageMemory::named) named_;
   NewPacks packs_;
-  std::unordered_map<uint64_t, const StoredStretch*> stretches_by_sums_;
+  std::optional<blocks::Listing> listing_;  // From the first file on.
   size_t lookups_ = 0;
-  size_t blocks_read_ = 0;
   int64_t room_for_patches_ = 0;
   std::exception_ptr failure_;  // A guest that is to go on must not be thrown out of saving itself.
   Image image_;

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/disk_reserve.h"
 #include "base/hash.h"
 
 namespace simclock::engine {
@@ -98,17 +99,7 @@ ChunkSpan NewPacks::add(Kind kind, const std::optional<ChunkHash>& hash, ByteVie
   return enter(pack, kind, hash, chunk.size());
 }
 
-ChunkSpan NewPacks::borrow(Kind kind, const LentFile& file, uint64_t offset, uint64_t sum) {
-  Pack*& pack = open_to_borrow_[static_cast<size_t>(kind)];
-  pack = pack != nullptr ? pack : &begin_pack(true);
-  std::vector<BorrowedBlocks>& borrowed = pack->spooled.value().borrowed;
-  if (borrowed.empty() || borrowed.back().file.live != file.live) {
-    borrowed.push_back({file});
-  }
-  borrowed.back().offsets.push_back(offset);
-  borrowed.back().sums.push_back(sum);
-  return enter(pack, kind, kUnhashed, kSummedBytes);
-}
+void NewPacks::demand_room(uint64_t bytes) const { disk_.demand(folder_, bytes); }
 
 void NewPacks::close(Pack*& pack) {
   closed_bytes_ += pack != nullptr ? pack->stored_bytes() : 0;
@@ -131,9 +122,7 @@ std::map<std::filesystem::path, uint64_t> NewPacks::plain_bytes_by_file() const 
 }
 
 std::vector<WrittenPack> NewPacks::finish() {
-  for (OpenPacks* packs : {&open_to_borrow_, &open_}) {
-    std::ranges::for_each(*packs, std::bind_front(&NewPacks::close, this));
-  }
+  std::ranges::for_each(open_, std::bind_front(&NewPacks::close, this));
   return std::move(written_);
 }
 

@@ -27,10 +27,10 @@ class NewPacks {
   NewPacks(ChunkIndex& index, AgentsHelp help, std::filesystem::path folder, CheckpointRoom& disk, uint32_t worker,
            Instant at);
 
-  // Both enter the chunk in the index too.
+  // It enters the chunk in the index too.
   ChunkSpan add(Kind kind, const std::optional<ChunkHash>& hash, ByteView chunk);
-  ChunkSpan borrow(Kind kind, const LentFile& file, uint64_t offset, uint64_t sum);
-  [[nodiscard]] bool can_borrow() const { return help_.take != nullptr; }
+  // For what the checkpoint takes beside these packs.
+  void demand_room(uint64_t bytes) const;
 
   // Returns those that it has written itself.
   std::vector<WrittenPack> finish();
@@ -57,7 +57,6 @@ class NewPacks {
     // As far as the worker knows.
     [[nodiscard]] uint64_t stored_bytes() const { return writer ? writer->stored_bytes() : plain_bytes; }
   };
-  using OpenPacks = std::array<Pack*, 3>;  // By kind.
 
   Pack& begin_pack(bool is_spooled);
   ChunkSpan enter(Pack*& pack, Kind kind, const std::optional<ChunkHash>& hash, size_t length);
@@ -78,8 +77,7 @@ class NewPacks {
   uint64_t closed_bytes_ = 0;
   bool has_filled_spool_ = false;
   std::list<Pack> packs_;
-  OpenPacks open_{};
-  OpenPacks open_to_borrow_{};
+  std::array<Pack*, 3> open_{};  // By kind.
 };
 
 }  // namespace simclock::engine

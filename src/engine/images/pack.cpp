@@ -41,11 +41,8 @@ std::optional<PackId> pack_at(const std::filesystem::path& file) {
   return is_pack ? std::optional(pack) : std::nullopt;
 }
 
-PackWriter::PackWriter(const std::filesystem::path& file, CheckpointRoom& disk, Chunks chunks)
-    : path_(file), disk_(disk), chunks_(chunks) {
-  if (chunks == Chunks::kToWrite) {
-    FileDescriptor::open(file, O_WRONLY | O_CREAT | O_TRUNC);
-  }
+PackWriter::PackWriter(const std::filesystem::path& file, CheckpointRoom& disk) : path_(file), disk_(disk) {
+  FileDescriptor::open(file, O_WRONLY | O_CREAT | O_TRUNC);
 }
 
 void PackWriter::add(ByteView chunk) {
@@ -57,8 +54,7 @@ void PackWriter::add(ByteView chunk) {
 }
 
 void PackWriter::end_frame() {
-  if (const std::string_view plain = as_text(unwritten_).substr(open_from_);
-      chunks_ == Chunks::kToWrite && !plain.empty()) {
+  if (const std::string_view plain = as_text(unwritten_).substr(open_from_); !plain.empty()) {
     std::array<char, kFrameBytes> shrunk;
     const int length = static_cast<int>(plain.size());
     if (const int size = LZ4_compress_default(plain.data(), shrunk.data(), length, length - length / kLeastGain - 1)) {
@@ -71,8 +67,8 @@ void PackWriter::end_frame() {
       {first_open_chunk_, stored_bytes_, static_cast<uint32_t>(stored.size()), checksum_of(stored)});
   stored_bytes_ += stored.size();
   first_open_chunk_ = table_.chunk_lengths.size();
-  if (chunks_ == Chunks::kAreThere || unwritten_.size() >= kBytesInOneWrite) {
-    chunks_ == Chunks::kAreThere ? flushed_.add(stored) : flush(unwritten_);
+  if (unwritten_.size() >= kBytesInOneWrite) {
+    flush(unwritten_);
     unwritten_.clear();
   }
   open_from_ = unwritten_.size();
@@ -131,17 +127,6 @@ std::span<const uint16_t> PackReader::lengths_in(uint32_t frame) const {
 size_t PackReader::plain_bytes_in(uint32_t frame) const {
   const std::span<const uint16_t> lengths = lengths_in(frame);
   return std::accumulate(lengths.begin(), lengths.end(), size_t{0});
-}
-
-std::optional<uint64_t> PackReader::plain_offset_of(uint32_t first, uint32_t count) const {
-  const uint32_t frame = frame_of(first);
-  for (uint32_t each = frame, last = frame_of(first + count - 1); each <= last; ++each) {
-    if (table_.frames[each].stored_bytes != plain_bytes_in(each)) {
-      return std::nullopt;
-    }
-  }
-  const auto before = lengths_in(frame).first(first - table_.frames[frame].first_chunk);
-  return std::accumulate(before.begin(), before.end(), table_.frames[frame].offset);
 }
 
 std::string PackReader::read_frame(uint32_t frame) const {

@@ -53,10 +53,7 @@ struct WrittenPack {
 // and so does reaching the disk's reserve.
 class PackWriter {
  public:
-  // With the second, the file has all that will be added, end to end, and lacks only its table.
-  enum class Chunks : uint8_t { kToWrite, kAreThere };
-
-  PackWriter(const std::filesystem::path& file, CheckpointRoom& disk, Chunks chunks = Chunks::kToWrite);
+  PackWriter(const std::filesystem::path& file, CheckpointRoom& disk);
 
   void add(ByteView chunk);
   // The file is then whole, but not synced.
@@ -70,7 +67,6 @@ class PackWriter {
 
   std::filesystem::path path_;
   CheckpointRoom& disk_;
-  Chunks chunks_;
   PackTable table_;
   uint32_t first_open_chunk_ = 0;
   Bytes unwritten_;
@@ -90,8 +86,6 @@ class PackReader {
   [[nodiscard]] std::span<const uint16_t> lengths_in(uint32_t frame) const;
   // Its chunks, end to end.
   [[nodiscard]] std::string read_frame(uint32_t frame) const;
-  // Where the file has these chunks end to end, unless any is compressed.
-  [[nodiscard]] std::optional<uint64_t> plain_offset_of(uint32_t first, uint32_t count) const;
 
  private:
   [[nodiscard]] size_t plain_bytes_in(uint32_t frame) const;

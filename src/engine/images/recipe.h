@@ -4,25 +4,33 @@
 
 namespace simclock::engine {
 
+// A pack of files' blocks, by the number that the image's blocks::Places have for it.
+struct BlockPack {
+  uint64_t number = 0;
+  PackId id = 0;
+};
+
 // What an image is made of.
 struct Recipe {
   std::vector<ChunkSpan> chunks;
   std::vector<uint32_t> patched;  // Which of those, counted from 0.
   std::vector<ChunkSpan> patches;
+  std::vector<BlockPack> block_packs;
 
   // Each list apart, so that one which has not changed is cut into the same chunks as before.
   void write_to(ByteSink& sink) const {
-    sink.write(bytes_of(std::array{chunks.size(), patched.size(), patches.size()}));
+    sink.write(bytes_of(std::array{chunks.size(), patched.size(), patches.size(), block_packs.size()}));
     const auto write = [&](const auto& list) {
       sink.write({reinterpret_cast<const uint8_t*>(list.data()), std::span(list).size_bytes()});
     };
     write(chunks);
     write(patched);
     write(patches);
+    write(block_packs);
   }
 
   static Recipe read_from(ByteSource& source) {
-    std::array<size_t, 3> sizes{};
+    std::array<size_t, 4> sizes{};
     source.read(mutable_bytes_of(sizes));
     const auto read = [&](auto& list, size_t size) {
       list.resize(size);
@@ -32,6 +40,7 @@ struct Recipe {
     read(recipe.chunks, sizes[0]);
     read(recipe.patched, sizes[1]);
     read(recipe.patches, sizes[2]);
+    read(recipe.block_packs, sizes[3]);
     return recipe;
   }
 };

@@ -5,7 +5,6 @@
 #include <atomic>
 #include <stop_token>
 
-#include "base/file_blocks.h"
 #include "engine/images/pack.h"
 
 namespace simclock::engine {
@@ -34,24 +33,13 @@ class SpoolSlots {
   MutableByteView memory_;
 };
 
-// Blocks of a guest's live file.
-struct BorrowedBlocks {
-  LentFile file;
-  std::vector<uint64_t> offsets;
-  std::vector<uint64_t> sums;
-  SIMCLOCK_FIELDS(file, offsets, sums)
-};
-
-// Its chunks are either all in the spool or all borrowed.
 struct SpooledPack {
   std::string name;
   std::vector<uint32_t> slots;  // Each has as many of the chunks as fit.
   std::vector<uint16_t> lengths;
-  std::vector<BorrowedBlocks> borrowed;
-  SIMCLOCK_FIELDS(name, slots, lengths, borrowed)
+  SIMCLOCK_FIELDS(name, slots, lengths)
 
-  // Borrowed blocks take no room if the file system can share them. Nothing if it was stopped. Disk errors throw
-  // std::system_error, and a live file that is damaged std::runtime_error.
+  // Nothing if it was stopped. Disk errors throw std::system_error.
   [[nodiscard]] std::optional<WrittenPack> write(const std::filesystem::path& folder, CheckpointRoom& disk,
                                                  SpoolSlots spool, const std::stop_token& stop = {}) const;
 };

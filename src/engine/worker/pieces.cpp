@@ -77,6 +77,7 @@ CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forw
     fs::remove(folder / network_piece_name(worker));
     images.new_packs().abandon();
   }
+  written.block_packs = images.block_packs();
   written.went_on = coarse_wall_time();
   return written;
 }

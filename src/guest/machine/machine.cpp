@@ -53,9 +53,13 @@ class WorkerSink : public ByteSink, public BlockSink {
       write_them();
     });
   }
-  BlockMask write_blocks(const StretchToSave& blocks) override {
+  void write_blocks(std::span<const uint32_t> blocks, bool is_memory) override {
     const Machine::WorkerScope scope;
-    return simclock::write_blocks(sink_, blocks);
+    block_sink_of(sink_).write_blocks(blocks, is_memory);
+  }
+  bool has_room_for(uint64_t bytes) override {
+    const Machine::WorkerScope scope;
+    return block_sink_of(sink_).has_room_for(bytes);
   }
 
  private:
@@ -69,9 +73,9 @@ class WorkerSource : public ByteSource, public BlockSource {
     const Machine::WorkerScope scope;
     source_.read(bytes);
   }
-  BlockMask read_blocks(const StretchToRestore& blocks) override {
+  void read_blocks(std::span<uint32_t> blocks) override {
     const Machine::WorkerScope scope;
-    return simclock::read_blocks(source_, blocks);
+    block_source_of(source_).read_blocks(blocks);
   }
 
  private:

@@ -19,13 +19,6 @@ CachedBlock& place_for(uint64_t sum) { return cache[sum % cache.size()]; }
 
 }  // namespace
 
-uint64_t sum_and_cache(const SummedBlock& block) {
-  const uint64_t sum = block_sum(block);
-  place_for(sum).sum = sum;
-  place_for(sum).bytes = block;
-  return sum;
-}
-
 bool SummedFile::read_checked(uint64_t offset, MutableByteView bytes) const {
   const size_t head = std::min(bytes.size(), -offset % kSummedBytes);
   const size_t whole = (bytes.size() - head) / kSummedBytes * kSummedBytes;
@@ -70,25 +63,6 @@ uint64_t BlockSums::at(uint64_t block) const {
 
 uint64_t BlockSums::set(uint64_t block, uint64_t sum) {
   return sum != 0 || at(block) != 0 ? std::exchange(groups_[block / kGroup][block % kGroup], sum) : 0;
-}
-
-void BlockSums::copy_to(uint64_t first, std::span<uint64_t> sums) const {
-  std::ranges::fill(sums, 0);
-  for (auto group = groups_.lower_bound(first / kGroup);
-       group != groups_.end() && group->first * kGroup < first + sums.size(); ++group) {
-    std::ranges::copy(group->second, &sums[group->first * kGroup - first]);
-  }
-}
-
-void BlockSums::clear(uint64_t first, uint64_t end) {
-  for (auto group = groups_.lower_bound(first / kGroup); group != groups_.end() && group->first * kGroup < end;) {
-    const uint64_t base = group->first * kGroup;
-    auto& sums = group->second;
-    for (uint64_t block = std::max(first, base); block < std::min(end, base + kGroup); ++block) {
-      sums[block - base] = 0;
-    }
-    group = std::ranges::count(sums, 0) == kGroup ? groups_.erase(group) : std::next(group);
-  }
 }
 
 std::optional<uint64_t> BlockSums::next_used(uint64_t block) const {

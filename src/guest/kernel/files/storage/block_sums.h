@@ -14,9 +14,6 @@ namespace simclock::kernel {
 
 using SummedBlock = std::array<uint8_t, kSummedBytes>;
 
-// The sum of a block that is likely to be read or changed again soon, as the end of a log is.
-uint64_t sum_and_cache(const SummedBlock& block);
-
 // A file whose blocks have sums.
 class SummedFile {
  public:
@@ -40,9 +37,6 @@ class BlockSums {
   [[nodiscard]] uint64_t at(uint64_t block) const;
   // Gives the sum that it had.
   uint64_t set(uint64_t block, uint64_t sum);
-  // Both `first` and their number are multiples of 32.
-  void copy_to(uint64_t first, std::span<uint64_t> sums) const;
-  void clear(uint64_t first, uint64_t end);
   // The first from `block` on that is not 0.
   [[nodiscard]] std::optional<uint64_t> next_used(uint64_t block) const;
 

@@ -90,15 +90,12 @@ void Contents::resize(uint64_t size) {
 
 void Contents::copy_from(const Contents& source, uint64_t source_offset, uint64_t offset, uint64_t length) {
   const auto* scratch = std::get_if<Scratch>(&source.held_);
-  if (scratch == nullptr || length <= kChunkBytes) {
+  if (scratch == nullptr || length < kSummedBytes) {
     read_in_chunks(source, source_offset, length, [&](uint64_t done, ByteView bytes) { write(offset + done, bytes); });
     return;
   }
-  // A long stretch may be mostly holes: a preallocated log, or a database's terabyte of address space.
   resize(std::max(size(), offset + length));
-  fill_with_zeros(offset, length);
-  (*scratch)->for_each_chunk(source_offset, source_offset + length,
-                             [&](uint64_t at, ByteView bytes) { write(offset + (at - source_offset), bytes); });
+  scratch_file().copy_from(**scratch, source_offset, offset, length);
 }
 
 void Contents::for_each_chunk(const ScratchFile::ChunkVisitor& visit, uint64_t start, uint64_t end) const {

@@ -32,6 +32,9 @@ class Contents {
   // May leave out stretches of zeros.
   void for_each_chunk(const ScratchFile::ChunkVisitor& visit, uint64_t start = 0, uint64_t end = UINT64_MAX) const;
 
+  // The same without reading them, unless they have yet to enter the host's store.
+  void for_each_block_run(const BlockList::RunVisitor& visit) { scratch_file().for_each_block_run(visit); }
+
   // See ScratchFile::clear_tail.
   void clear_tail() const;
   // Moves the bytes to a scratch file for good, so that they can be mapped.

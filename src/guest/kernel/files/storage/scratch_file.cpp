@@ -9,6 +9,9 @@
 #include <utility>
 
 #include "base/content_id.h"
+#include "base/doubt.h"
+#include "base/error.h"
+#include "base/file_blocks.h"
 #include "guest/kernel/files/storage/host_io.h"
 #include "guest/kernel/files/storage/host_path.h"
 #include "guest/kernel/files/storage/scratch_folder.h"
@@ -22,24 +25,14 @@ constexpr size_t kLargestGatheredWrite = 2 << 10;
 constexpr uint64_t kBlocksLoadedAtRandom = 2;
 constexpr uint64_t kMostBlocksLoaded = 128;
 constexpr uint64_t kBlocksInAChunk = kChunkBytes / kSummedBytes;
-constexpr SummedBlock kZeros{};
-
-// In a checkpoint, one of these leads each stretch of a file. The end's mark follows them, and then the file's tail.
-struct SummedStretch {
-  uint64_t first_block = 0;
-  Stretch::Sums sums{};
-};
-constexpr uint64_t kNoMoreStretches = UINT64_MAX;
-
-// The cached blocks that were last summed, each at its place in its stretch.
-struct {
-  std::array<uint8_t, Stretch::kBytes> bytes;
-  BlockMask blocks;
-} just_summed;
+constexpr uint64_t kBytesBetweenAsking = 4 << 20;
+constexpr blocks::Block kZeros{};
+constexpr std::string_view kCache = "the cache of a mapped file";
 
 }  // namespace
 
-ScratchFile::ScratchFile(ScratchFolder& folder) : folder_(folder), disk_(folder.guest_, folder.next_number_++) {
+ScratchFile::ScratchFile(ScratchFolder& folder)
+    : folder_(folder), number_(folder.next_number_++), list_(folder.guest_) {
   folder.files_.push_back(*this);
 }
 
@@ -53,7 +46,7 @@ ScratchFile::~ScratchFile() {
     folder_.gathered_.file = nullptr;
   }
   if (cache_) {
-    cache_->held = {};
+    cache_->held = cache_->unstored = {};
     std::erase(folder_.lately_mapped_, this);
     remove_cache();
   }
@@ -78,12 +71,12 @@ void ScratchFile::read(uint64_t offset, MutableByteView bytes) const {
   split(offset, bytes, [this](uint64_t at, MutableByteView part, bool is_cached) {
     if (is_cached) {
       if (!read_padded(descriptor_for_mapping(), at, part)) {
-        host_failed("read the cache of", disk_.path());
+        host_failed("read", kCache);
       }
     } else if (original_) {
       original_->read(at, part);
-    } else if (!read_checked(at, part)) {
-      end_worker(damage_to_live_file(disk_.path()));
+    } else {
+      list_.read(at, part);
     }
   });
 }
@@ -111,41 +104,17 @@ void ScratchFile::write_through(uint64_t offset, ByteView bytes) {
   split(offset, bytes, [this](uint64_t at, ByteView part, bool is_cached) {
     if (is_cached) {
       write_to_memory(at, part);
-      cache_->unsummed.add(Pages::touched_by(at, part.size()));
+      cache_->unstored.add(Pages::touched_by(at, part.size()));
     } else {
-      update_sums(at, part);
-      disk_.write(at, part);
+      list_.write(at, part);
     }
   });
 }
 
 void ScratchFile::write_to_memory(uint64_t offset, ByteView bytes) const {
   if (!write_exactly(descriptor_for_mapping(), offset, bytes.first(std::min(bytes.size(), size_ - offset)))) {
-    host_failed("find memory for", disk_.path());
+    host_failed("find memory for", kCache);
   }
-}
-
-void ScratchFile::update_sums(uint64_t offset, ByteView bytes) {
-  const size_t head = std::min(bytes.size(), -offset % kSummedBytes);
-  update_sum_within_block(offset, bytes.first(head));
-  size_t done = head;
-  for (; bytes.size() - done >= kSummedBytes; done += kSummedBytes) {
-    sums_.set((offset + done) / kSummedBytes, block_sum(bytes.subspan(done)));
-  }
-  update_sum_within_block(offset + done, bytes.subspan(done));
-}
-
-void ScratchFile::update_sum_within_block(uint64_t offset, ByteView bytes) {
-  if (bytes.empty()) {
-    return;
-  }
-  const size_t start = offset % kSummedBytes;
-  const size_t end = start + bytes.size();
-  SummedBlock block;
-  read(offset - start, std::span(block).first(start));
-  copy_bytes(bytes, block.data() + start);
-  read(offset + bytes.size(), std::span(block).subspan(end));
-  sums_.set(offset / kSummedBytes, sum_and_cache(block));
 }
 
 void ScratchFile::catch_up() const {
@@ -162,19 +131,17 @@ void ScratchFile::resize(uint64_t size) {
   // The block in which it ended gains its tail, or the one in which it will end loses that.
   const Pages edge = Pages::touched_by(std::min(size, size_), -std::min(size, size_) % kSummedBytes);
   if (cache_ && cache_->held.contains(edge)) {
-    cache_->unsummed.add(edge);
-    cache_->unwritten.add(edge);
+    cache_->unstored.add(edge);
   } else if (size < size_) {
-    update_sum_within_block(size, ByteView(kZeros).first(-size % kSummedBytes));
+    list_.write(size, ByteView(kZeros).first(-size % kSummedBytes));
   }
   if (size < size_) {
-    sums_.clear((size + kSummedBytes - 1) / kSummedBytes, blocks().end);
-    disk_.cut(size);
+    list_.clear({(size + kSummedBytes - 1) / kSummedBytes, kAllBlocks.end});
   }
   size_ = size;
   if (cache_) {
     if (ftruncate(descriptor_for_mapping(), static_cast<off_t>(size)) != 0) {
-      host_failed("resize the cache of", disk_.path());
+      host_failed("resize", kCache);
     }
     recount_cache();
   }
@@ -193,11 +160,36 @@ void ScratchFile::fill_with_zeros(uint64_t offset, uint64_t length) {
   if (whole.empty()) {
     return;
   }
-  sums_.clear(whole.first, whole.end);
-  disk_.clear(whole);
+  list_.clear(whole);
   if (cache_) {
     folder_.memory_files_.clear(cache_->memory, whole.first * kSummedBytes, whole.count() * kSummedBytes);
   }
+}
+
+void ScratchFile::copy_from(const ScratchFile& source, uint64_t source_offset, uint64_t offset, uint64_t length) {
+  const auto copy = [&](uint64_t start, uint64_t end) {
+    // A long stretch may be mostly holes: a preallocated log, or a database's terabyte of address space.
+    fill_with_zeros(offset + start, end - start);
+    source.for_each_chunk(source_offset + start, source_offset + end,
+                          [&](uint64_t at, ByteView bytes) { write(offset + (at - source_offset), bytes); });
+  };
+  const Pages whole = Pages::covered_by(source_offset, length);
+  if (whole.empty() || (offset - source_offset) % kSummedBytes != 0 || cache_ || source.cache_) {
+    return copy(0, length);
+  }
+  const uint64_t head = whole.first * kSummedBytes - source_offset;
+  copy(0, head);
+  catch_up();
+  list_.share(source.list_, whole, (offset + head) / kSummedBytes);
+  copy(head + whole.count() * kSummedBytes, length);
+}
+
+void ScratchFile::for_each_block_run(const BlockList::RunVisitor& visit) {
+  catch_up();
+  if (cache_) {
+    write_back(kAllBlocks);
+  }
+  list_.for_each_run(kAllBlocks, visit);
 }
 
 void ScratchFile::for_each_chunk(uint64_t start, uint64_t end, const ChunkVisitor& visit) const {
@@ -221,16 +213,16 @@ uint64_t ScratchFile::next_data(uint64_t offset) const {
   if (original_) {
     return offset;
   }
-  const std::optional<uint64_t> block = sums_.next_used(offset / kSummedBytes);
-  const uint64_t summed = block ? std::max(offset, *block * kSummedBytes) : size_;
-  if (!cache_ || summed <= offset || cache_->unsummed.first_in(Pages::touched_by(offset, summed - offset)).empty()) {
-    return summed;
+  const std::optional<uint64_t> block = list_.next_used(offset / kSummedBytes);
+  const uint64_t stored = block ? std::max(offset, *block * kSummedBytes) : size_;
+  if (!cache_ || stored <= offset || cache_->unstored.first_in(Pages::touched_by(offset, stored - offset)).empty()) {
+    return stored;
   }
   const off_t found = lseek(descriptor_for_mapping(), static_cast<off_t>(offset), SEEK_DATA);
   if (found < 0 && errno != ENXIO) {
-    host_failed("find the data in the cache of", disk_.path());
+    host_failed("find the data in", kCache);
   }
-  return found < 0 ? summed : std::min<uint64_t>(summed, found);
+  return found < 0 ? stored : std::min<uint64_t>(stored, found);
 }
 
 Pages ScratchFile::block_with_tail() const {
@@ -246,7 +238,7 @@ void ScratchFile::visit_tail(const std::function<void(MutableByteView)>& visit) 
   void* page = mmap(nullptr, kSummedBytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_for_mapping(),
                     static_cast<off_t>(size_ - within));
   if (page == MAP_FAILED) {
-    host_failed("map the end of", disk_.path());
+    host_failed("map the end of", kCache);
   }
   visit(MutableByteView(static_cast<uint8_t*>(page), kSummedBytes).subspan(within));
   munmap(page, kSummedBytes);
@@ -273,7 +265,7 @@ void ScratchFile::drop_mapping() {
   }
   cache_->is_memory = cache_->is_whole = cache_->takes_unseen_stores = cache_->tracks_stores = false;
   cache_->open_to_stores = {};
-  for (PageSet* set : {&cache_->held, &cache_->unsummed, &cache_->unwritten}) {
+  for (PageSet* set : {&cache_->held, &cache_->unstored}) {
     set->remove({blocks().end, kAllBlocks.end});
   }
   recount_cache();
@@ -305,7 +297,7 @@ void ScratchFile::before_load(Pages blocks) {
 void ScratchFile::before_store(Pages blocks) {
   before_load(blocks);
   cache_->open_to_stores.add(blocks);
-  cache_->unsummed.add(blocks);
+  cache_->unstored.add(blocks);
   recount_cache();
 }
 
@@ -319,70 +311,55 @@ void ScratchFile::hold_whole(bool takes_stores) {
 }
 
 void ScratchFile::load(Pages blocks) {
+  std::array<uint8_t, kChunkBytes> chunk;
+  const auto load_run = [&](uint64_t first, std::span<const BlockId> run) {
+    for (size_t done = 0; done < run.size(); done += kBlocksInAChunk) {
+      const auto part = run.subspan(done, std::min(kBlocksInAChunk, run.size() - done));
+      read_stored_blocks(part, chunk);
+      write_to_memory((first + done) * kSummedBytes, ByteView(chunk).first(part.size() * kSummedBytes));
+    }
+  };
   for (Pages rest = blocks.within(this->blocks()); !rest.empty();) {
     const Pages cached = cache_->held.first_in(rest);
-    for_each_chunk(rest.first * kSummedBytes, std::min(size_, std::min(cached.first, rest.end) * kSummedBytes),
-                   std::bind_front(&ScratchFile::write_to_memory, this));
+    const Pages missing = rest.within({0, cached.first});
+    if (original_) {
+      for_each_chunk(missing.first * kSummedBytes, std::min(size_, missing.end * kSummedBytes),
+                     std::bind_front(&ScratchFile::write_to_memory, this));
+    } else {
+      list_.for_each_run(missing, std::cref(load_run));
+    }
     rest.first = cached.end;
   }
   cache_->held.add(blocks);
   recount_cache();
 }
 
-// A block that has become a hole still has its old sum, so it is not skipped.
-void ScratchFile::sum_cached(Pages blocks) {
-  just_summed.blocks = 0;
-  cache_->unsummed.for_each_in(blocks.within(this->blocks()), [&](Pages run) {
-    while (!run.empty()) {
+// A block that has become a hole is still in the list, so it is not skipped.
+bool ScratchFile::write_back(Pages blocks, const std::function<bool(uint64_t)>& may_go_on) {
+  std::array<uint8_t, kChunkBytes> chunk;
+  uint64_t allowed = 0;
+  bool goes_on = true;
+  cache_->unstored.for_each_in(blocks.within(this->blocks()), [&](Pages run) {
+    while (goes_on && !run.empty()) {
       const uint64_t data = next_data(run.first * kSummedBytes);
-      const Pages part = run.within({data / kSummedBytes, (data / Stretch::kBytes + 1) * Stretch::kBlocks});
+      const Pages part = run.within({data / kSummedBytes, (data / kChunkBytes + 1) * kBlocksInAChunk});
       if (data >= size_ || part.empty()) {
         return;
       }
-      const size_t place = part.first % Stretch::kBlocks;
-      const auto chunk = std::span(just_summed.bytes).subspan(place * kSummedBytes, part.count() * kSummedBytes);
-      read(part.first * kSummedBytes, chunk);
-      just_summed.blocks |= mask_of(place, part.count());
-      BlockMask changed = 0;
-      for (size_t index = 0; index < part.count(); ++index) {
-        const uint64_t sum = block_sum(chunk.subspan(index * kSummedBytes));
-        changed |= static_cast<BlockMask>(sums_.set(part.first + index, sum) != sum) << index;
+      const auto bytes = std::span(chunk).first(part.count() * kSummedBytes);
+      if (allowed < bytes.size()) {
+        allowed = std::min(kBytesBetweenAsking, this->blocks().count() * kSummedBytes);
+        goes_on = !may_go_on || may_go_on(allowed);
       }
-      for_each_run(changed, [&](size_t first, size_t count) {
-        cache_->unwritten.add({part.first + first, part.first + first + count});
-      });
+      if (goes_on) {
+        read(part.first * kSummedBytes, bytes);
+        list_.write(part.first * kSummedBytes, bytes);
+      }
+      allowed -= bytes.size();
       run.first = part.end;
     }
   });
-}
-
-void ScratchFile::read_after_summing(uint64_t offset, MutableByteView blocks) const {
-  if ((mask_of(offset / kSummedBytes % Stretch::kBlocks, blocks.size() / kSummedBytes) & ~just_summed.blocks) == 0) {
-    std::copy_n(&just_summed.bytes[offset % Stretch::kBytes], blocks.size(), blocks.data());
-  } else {
-    read(offset, blocks);
-  }
-}
-
-// A chunk at a time, so that what has just been summed is still in the processor's cache.
-void ScratchFile::write_back(Pages blocks) {
-  std::array<uint8_t, kChunkBytes> chunk;
-  const auto write_run = [&](Pages run) {
-    const auto bytes = std::span(chunk).first(run.count() * kSummedBytes);
-    read_after_summing(run.first * kSummedBytes, bytes);
-    is_all_zeros(bytes) ? disk_.clear(run) : disk_.write(run.first * kSummedBytes, bytes);
-  };
-  cache_->held.for_each_in(blocks.within(this->blocks()), [&](Pages run) {
-    while (!run.empty()) {
-      const Pages unsummed = cache_->unsummed.first_in(run);
-      const uint64_t data = unsummed.empty() ? size_ : next_data(unsummed.first * kSummedBytes);
-      run.first = std::min(data < size_ ? data / kSummedBytes : run.end, cache_->unwritten.first_in(run).first);
-      const Pages part = run.within({run.first, (run.first / kBlocksInAChunk + 1) * kBlocksInAChunk});
-      sum_cached(part);
-      cache_->unwritten.for_each_in(part, write_run);
-      run.first = part.end;
-    }
-  });
+  return goes_on;
 }
 
 // The block that may have to stay is left out, so that emptying the caches always makes room.
@@ -404,7 +381,7 @@ void ScratchFile::note_closed() {
 
 // No file reaches further. If two ever have the same numbers, more is closed than need be.
 Pages ScratchFile::numbers_of_blocks() const {
-  const uint64_t first = uint64_t{1} << 63 | disk_.number() << 32;
+  const uint64_t first = uint64_t{1} << 63 | number_ << 32;
   return {first, first + (uint64_t{1} << 31)};
 }
 
@@ -429,7 +406,7 @@ uint64_t ScratchFile::evict(uint64_t first, uint64_t count) {
   folder_.mappings_.close(Pages{numbers.first + leaving.first, is_last ? numbers.end : numbers.first + leaving.end});
   write_back(leaving);
   folder_.memory_files_.clear(cache_->memory, leaving.first * kSummedBytes, leaving.count() * kSummedBytes);
-  for (PageSet* set : {&cache_->held, &cache_->open_to_stores, &cache_->unsummed, &cache_->unwritten}) {
+  for (PageSet* set : {&cache_->held, &cache_->open_to_stores, &cache_->unstored}) {
     set->remove(leaving);
     set->remove(is_last ? Pages{blocks().end, kAllBlocks.end} : Pages{});
   }
@@ -448,87 +425,52 @@ uint64_t ScratchFile::bytes_open_to_stores() const {
   return cache_ && !cache_->takes_unseen_stores ? cache_->open_to_stores.count_in(blocks()) * kSummedBytes : 0;
 }
 
-void ScratchFile::save(ByteSink& image) {
+bool ScratchFile::save(ByteSink& image) {
   catch_up();
-  disk_.end_lending();
-  // To lend a file takes longer than to read a chunk.
-  const bool may_lend = size_ > kChunkBytes;
-  const LentFile paths = may_lend ? disk_.paths_for_lending() : LentFile{};
-  const std::function<void(uint64_t, MutableByteView)> reader = [this](uint64_t at, MutableByteView bytes) {
-    read_after_summing(at, bytes);
-  };
-  for (uint64_t at = original_ ? size_ : next_data(0); at < size_;) {
-    Stretch stretch{.file = disk_.number(), .first_block = at / Stretch::kBytes * Stretch::kBlocks};
-    const Pages part{stretch.first_block, stretch.first_block + Stretch::kBlocks};
-    BlockMask on_disk = may_lend ? ~BlockMask{0} : 0;
-    just_summed.blocks = 0;
-    if (cache_) {
-      sum_cached(part);
-      cache_->unwritten.for_each_in(part, [&](Pages run) { on_disk &= ~mask_of(run.first - part.first, run.count()); });
-    }
-    sums_.copy_to(part.first, stretch.sums);
-    image.write(bytes_of(SummedStretch{part.first, stretch.sums}));
-    for_each_run(write_blocks(image, {stretch, reader, paths, on_disk, cache_ && cache_->must_stay()}),
-                 [&](size_t first, size_t count) {
-                   disk_.lend({part.first + first, part.first + first + count});
-                 });
-    at = next_data(part.end * kSummedBytes);
+  if (cache_ && !write_back(kAllBlocks, std::bind_front(&BlockSink::has_room_for, &block_sink_of(image)))) {
+    // The cache has them, and the disk needs their room.
+    cache_->unstored.for_each_in(kAllBlocks, [this](Pages run) { list_.clear(run); });
+    return false;
   }
-  image.write(bytes_of(kNoMoreStretches));
+  if (cache_ && !original_ && doubts_unchanged_pages()) {
+    check_unchanged();
+  }
+  list_.save(image, cache_ && cache_->must_stay());
   visit_tail([&](MutableByteView tail) { image.write(tail); });
-  note_summed();
+  note_stored();
+  return true;
 }
 
-void ScratchFile::note_summed() {
+void ScratchFile::note_stored() {
   if (cache_) {
-    cache_->unsummed = cache_->open_to_stores;
+    cache_->unstored = cache_->open_to_stores;
   }
 }
 
-// The arena was saved first, so its sums may be older than the image's. Every mapping comes back closed.
-void ScratchFile::restore(ByteSource& image, MutableByteView room) {
+void ScratchFile::check_unchanged() const {
+  list_.for_each_run(kAllBlocks, [this](uint64_t first, std::span<const BlockId> run) {
+    for (blocks::Block bytes; const BlockId block : run) {
+      read(first++ * kSummedBytes, bytes);
+      ensure(blocks::host_store().is(block, bytes.data()), "a checkpoint would have missed a change to a guest's file");
+    }
+  });
+}
+
+// The arena was saved first, so its list may be older than the image's. Every mapping comes back closed.
+void ScratchFile::restore(ByteSource& image) {
   const Pages last = block_with_tail();
-  sums_ = {};
-  disk_.forget();
+  list_.restore(image);
   if (cache_) {
     cache_->memory = folder_.memory_files_.create(size_);
     cache_->counted_bytes = cache_->counted_open_bytes = 0;
     cache_->held = cache_->open_to_stores = {};
     cache_->open_to_stores.add(cache_->takes_unseen_stores ? kAllBlocks : Pages{});
-    cache_->unsummed = cache_->open_to_stores;
-    cache_->unwritten = {};
+    cache_->unstored = cache_->open_to_stores;
     load(cache_->must_stay() ? kAllBlocks : Pages{});
-  }
-  for (Stretch stretch{.file = disk_.number()};
-       image.read(mutable_bytes_of(stretch.first_block)), stretch.first_block != kNoMoreStretches;) {
-    image.read(mutable_bytes_of(stretch.sums));
-    restore_stretch(stretch, image, room);
   }
   if (!last.empty()) {
     load(last);
     visit_tail([&](MutableByteView tail) { image.read(tail); });
-  }
-}
-
-void ScratchFile::restore_stretch(const Stretch& stretch, ByteSource& image, MutableByteView room) {
-  const bool to_cache = cache_ && cache_->must_stay();
-  const auto blocks_at = [&](size_t first, size_t count) {
-    return Pages{stretch.first_block + first, stretch.first_block + first + count};
-  };
-  const auto copy = [&](size_t first, size_t count, int source, uint64_t offset) {
-    return !to_cache && disk_.copy_in(blocks_at(first, count), source, offset);
-  };
-  for_each_run(simclock::read_blocks(image, {stretch, room, std::cref(copy)}), [&](size_t first, size_t count) {
-    const ByteView bytes = room.subspan(first * kSummedBytes, count * kSummedBytes);
-    if (to_cache) {
-      write_to_memory(stretch.offset_of(first), bytes);
-      cache_->unwritten.add(blocks_at(first, count));
-    } else {
-      disk_.write(stretch.offset_of(first), bytes);
-    }
-  });
-  for (size_t index = 0; index < Stretch::kBlocks; ++index) {
-    sums_.set(stretch.first_block + index, stretch.sums[index]);
   }
 }
 

@@ -5,8 +5,8 @@
 #include <functional>
 #include <memory>
 
-#include "guest/kernel/files/storage/block_sums.h"
-#include "guest/kernel/files/storage/disk_file.h"
+#include "guest/kernel/files/disk/page_set.h"
+#include "guest/kernel/files/storage/block_list.h"
 #include "guest/kernel/files/storage/memory_files.h"
 
 namespace simclock::kernel {
@@ -14,11 +14,10 @@ namespace simclock::kernel {
 class HostPath;
 class ScratchFolder;
 
-// What a guest wrote, on the host's disk. All that is read from there is checked. A mapping cannot be, so it is of a
-// cache in the host's memory, into which blocks are read as they are used.
+// What a guest wrote, in the host's store of blocks. All that is read from the disk is checked. A mapping cannot be, so
+// it is of a cache in the host's memory, into which blocks are read as they are used.
 class ScratchFile final
-    : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>,
-      private SummedFile {
+    : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
   explicit ScratchFile(ScratchFolder& folder);
   // Only a cache, for mapping a file of the host. It cannot be changed.
@@ -34,12 +33,18 @@ class ScratchFile final
   // Within the file's size.
   void fill_with_zeros(uint64_t offset, uint64_t length);
 
+  // Within both sizes. It copies no bytes where the blocks of the two line up.
+  void copy_from(const ScratchFile& source, uint64_t source_offset, uint64_t offset, uint64_t length);
+
   // Its tail is the rest of its last page. A mapping can store there, and the bytes join the file if it grows.
   void clear_tail() const;
 
   // Visits [start, end) in order, leaving out chunks of zeros. Where the host keeps holes does not show.
   using ChunkVisitor = std::function<void(uint64_t offset, ByteView bytes)>;
   void for_each_chunk(uint64_t start, uint64_t end, const ChunkVisitor& visit) const;
+
+  // The same without reading them. The last block ends in zeros.
+  void for_each_block_run(const BlockList::RunVisitor& visit);
 
   // What is memory to the guest stays cached while it is mapped.
   void add_mapping(bool is_memory = false);
@@ -63,8 +68,7 @@ class ScratchFile final
     PageSet held;                // It has all that a mapping can reach without notice, past the file's end too.
     // These are parts of that.
     PageSet open_to_stores;
-    PageSet unsummed;   // They may have changed since their sums were taken. It has all that are open.
-    PageSet unwritten;  // The disk lacks the bytes that their sums are of.
+    PageSet unstored;  // They may differ from the file's blocks in the store. It has all that are open.
     uint64_t counted_bytes = 0;
     uint64_t counted_open_bytes = 0;
     // These last until the file has no mapping.
@@ -75,9 +79,6 @@ class ScratchFile final
 
     [[nodiscard]] bool must_stay() const { return is_memory || is_whole; }
   };
-
-  [[nodiscard]] uint64_t sum_of(uint64_t block) const override { return sums_.at(block); }
-  void read_unchecked(uint64_t offset, MutableByteView bytes) const override { disk_.read(offset, bytes); }
 
   [[nodiscard]] Pages blocks() const { return Pages::touched_by(0, size_); }
   // Empty unless the file ends within a block that is cached.
@@ -91,17 +92,12 @@ class ScratchFile final
 
   void write_through(uint64_t offset, ByteView bytes);
   void write_to_memory(uint64_t offset, ByteView bytes) const;
-  // Each is for bytes that are about to be written to the disk.
-  void update_sums(uint64_t offset, ByteView bytes);
-  void update_sum_within_block(uint64_t offset, ByteView bytes);
   // Writes out what the folder has gathered for this file, if anything.
   void catch_up() const;
 
   void load(Pages blocks);
-  void sum_cached(Pages blocks);
-  // Within the one stretch that it was called for.
-  void read_after_summing(uint64_t offset, MutableByteView blocks) const;
-  void write_back(Pages blocks);
+  // It asks `may_go_on` now and then, with how much it is about to store, and returns whether it has finished.
+  bool write_back(Pages blocks, const std::function<bool(uint64_t)>& may_go_on = {});
   void recount_cache();
   [[nodiscard]] Pages numbers_of_blocks() const;
   // Takes up to so many blocks out of the cache. Returns where to go on, which is 0 if it has reached the end.
@@ -112,15 +108,16 @@ class ScratchFile final
 
   // The bytes that a checkpoint reads for no other reason than that they are open.
   [[nodiscard]] uint64_t bytes_open_to_stores() const;
-  void save(ByteSink& image);
-  void note_summed();
-  void restore(ByteSource& image, MutableByteView room);
-  void restore_stretch(const Stretch& stretch, ByteSource& image, MutableByteView room);
+  // Returns false if the checkpoint has failed for lack of room.
+  bool save(ByteSink& image);
+  void check_unchanged() const;
+  void note_stored();
+  void restore(ByteSource& image);
 
   ScratchFolder& folder_;
   uint64_t size_ = 0;
-  BlockSums sums_;
-  DiskFile disk_;
+  uint64_t number_;  // Among its guest's.
+  BlockList list_;
   std::unique_ptr<HostPath> original_;
   std::unique_ptr<Cache> cache_;  // While it is mapped, and for a while after.
   uint32_t mappings_ = 0;

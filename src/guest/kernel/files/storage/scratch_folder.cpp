@@ -35,23 +35,26 @@ void ScratchFolder::make_room_for(uint64_t bytes) {
   for (uint64_t spare = 0; share_.bytes() > 0 && !share_.has_room_for(bytes + spare, bytes_open_to_stores_);
        spare = step / 2) {
     const auto file = std::ranges::find_if(files_, [this](const ScratchFile& each) {
-      return each.disk_.number() >= next_file_to_shrink_ && each.cache_ && each.cache_->counted_bytes > 0;
+      return each.number_ >= next_file_to_shrink_ && each.cache_ && each.cache_->counted_bytes > 0;
     });
     if (file == files_.end()) {
       next_file_to_shrink_ = next_block_to_evict_ = 0;
       continue;
     }
-    const uint64_t first = file->disk_.number() == next_file_to_shrink_ ? next_block_to_evict_ : 0;
+    const uint64_t first = file->number_ == next_file_to_shrink_ ? next_block_to_evict_ : 0;
     next_block_to_evict_ = file->evict(first, step / kSummedBytes + 1);
-    next_file_to_shrink_ = file->disk_.number() + (next_block_to_evict_ == 0 ? 1 : 0);
+    next_file_to_shrink_ = file->number_ + (next_block_to_evict_ == 0 ? 1 : 0);
   }
 }
 
 void ScratchFolder::save(ByteSink& image) {
   // Other guests may have come to need their shares while this one loaded nothing.
   make_room_for(0);
+  close_removed_packs();
   for (ScratchFile& file : files_) {
-    file.save(image);
+    if (!file.save(image)) {
+      return;
+    }
     bytes_summed_while_open_ += file.bytes_open_to_stores();
   }
   if (bytes_summed_while_open_ >= kBytesWorthClosingAProcess &&
@@ -60,7 +63,7 @@ void ScratchFolder::save(ByteSink& image) {
     bytes_summed_while_open_ = 0;
     for (ScratchFile& file : files_) {
       file.note_closed();
-      file.note_summed();
+      file.note_stored();
     }
   }
 }
@@ -72,15 +75,15 @@ void ScratchFolder::restore(ByteSource& image) {
   memory_files_.forget_keepers();
   share_.forget();
   bytes_open_to_stores_ = 0;
-  static std::array<uint8_t, Stretch::kBytes> room;
   for (ScratchFile& file : files_) {
-    file.restore(image, room);
+    file.restore(image);
   }
 }
 
 void ScratchFolder::close_descriptors() {
   descriptor_cache::forget_all_of(guest_);
-  for (const ScratchFile& file : files_) {
+  for (ScratchFile& file : files_) {
+    file.list_.clear(kAllBlocks);
     if (file.cache_) {
       memory_files_.remove(file.cache_->memory);
     }

@@ -7,7 +7,7 @@
 
 namespace simclock::kernel {
 
-// A guest's subfolder of the worker's scratch folder, and the caches of its mapped files.
+// The files that a guest has written, and the caches of those that it has mapped.
 class ScratchFolder {
  public:
   struct Mappings {

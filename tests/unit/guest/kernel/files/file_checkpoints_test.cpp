@@ -8,11 +8,11 @@
 
 #include "base/disk_reserve.h"
 #include "base/random.h"
+#include "blocks/keeper.h"
 #include "engine/images/image_reader.h"
 #include "engine/images/image_writer.h"
-#include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/storage/scratch_folder.h"
-#include "guest/world.h"
+#include "with_host_store.h"
 
 namespace simclock::kernel {
 namespace {
@@ -27,17 +27,9 @@ uint64_t bytes_read_by_this_process() {
   return std::stoull(counts.substr(counts.find(' ')));
 }
 
-class FileCheckpoints : public ::testing::Test {
+class FileCheckpoints : public WithHostStore {
  protected:
-  static void SetUpTestSuite() {
-    descriptor_cache::prepare();
-    CacheShare::prepare();
-  }
-  FileCheckpoints() {
-    guest::set_world(world_);
-    fs::create_directories(packs_);
-  }
-  ~FileCheckpoints() override { fs::remove_all(world_.folders().scratch); }
+  FileCheckpoints() { fs::create_directories(packs_); }
 
   Bytes draw(size_t size) {
     Bytes bytes(size);
@@ -50,20 +42,20 @@ class FileCheckpoints : public ::testing::Test {
     now_ += 1s;
     fs::create_directory(checkpoint());
     const uint64_t before = bytes_read_by_this_process();
-    engine::ImageWriter writer(memory_, checkpoint(), room_, 0, now_, committed_,
-                               {.take = [this](engine::SpooledPack pack) { handed_over_.push_back(std::move(pack)); }});
+    engine::ImageWriter writer(memory_, checkpoint(), room_, 0, now_, committed_);
     recipe_ = writer.add(0, [this](ByteSink& image) { folder_.save(image); }).recipe;
     writer.finish();
+    pinned_ = writer.block_packs();
     return bytes_read_by_this_process() - before;
   }
 
   // The agent's part. Returns the size of the new packs.
   uint64_t finish_checkpoint() {
-    for (const engine::SpooledPack& pack : handed_over_) {
-      EXPECT_TRUE(pack.write(checkpoint(), room_, {}));
-    }
-    for (const engine::SpooledPack& pack : std::exchange(handed_over_, {})) {
-      std::ranges::for_each(pack.borrowed, [](const auto& blocks) { fs::remove(blocks.file.replaced); });
+    for (blocks::Keeper keeper(*store_); const auto& [number, id] : pinned_) {
+      if (published_.insert(id).second) {
+        keeper.publish(number, checkpoint() / engine::pack_name(id));
+      }
+      keeper.unpin(number);
     }
     committed_ = now_;
     uint64_t bytes = 0;
@@ -79,7 +71,8 @@ class FileCheckpoints : public ::testing::Test {
       paths.push_back(entry.path());
     }
     folder_.close_descriptors();
-    fs::remove_all(world_.scratch_folder_of(0));
+    EXPECT_EQ(store_->bytes_owned_by(0), 0);
+    renew_store();
     memory_ = {};
     engine::ImageReader(memory_, paths, committed_).restore(0, recipe_, [this](ByteSource& image) {
       folder_.restore(image);
@@ -131,13 +124,13 @@ class FileCheckpoints : public ::testing::Test {
     }
   }
 
-  guest::World world_{{}, {.scratch = ::testing::TempDir() + "checkpoints" + std::to_string(getpid())}, {}};
   fs::path packs_ = world_.folders().scratch / "packs";
   ScratchFolder folder_{0, kCacheBytes, {[](auto) {}, [] { return 1; }}};
   Random random_{1, "file checkpoints"};
   CheckpointRoom room_;
   engine::ImageMemory memory_;
-  std::vector<engine::SpooledPack> handed_over_;
+  blocks::PackIds pinned_;
+  std::set<blocks::PackId> published_;
   std::vector<engine::ChunkSpan> recipe_;
   Instant now_;
   Instant committed_;
@@ -189,17 +182,35 @@ TEST_F(FileCheckpoints, ReadLittleOnTheClockAndStoreOnlyChangedBlocksAlsoAfterAR
   constexpr uint64_t kChanges = 100;
   ScratchFile file(folder_);
   file.write(0, draw(40 * kMiB));
-  EXPECT_LT(begin_checkpoint(), 2 * kMiB);
+  EXPECT_LT(begin_checkpoint(), kSummedBytes);
   EXPECT_GT(finish_checkpoint(), 40 * kMiB);
   for (int round = 0; round < 2; ++round, restore()) {
     EXPECT_LT(begin_checkpoint(), kSummedBytes);
-    EXPECT_EQ(finish_checkpoint(), 0);
+    // Another store numbers the packs anew.
+    EXPECT_LE(finish_checkpoint(), round * file.size() / 900);
     for (uint64_t change = 0; change < kChanges; ++change) {
       file.write(change * 400'000, draw(1));
     }
-    EXPECT_LT(begin_checkpoint(), 1.1 * kChanges * kSummedBytes);
+    EXPECT_LT(begin_checkpoint(), kSummedBytes);
     EXPECT_LT(finish_checkpoint(), 1.25 * kChanges * kSummedBytes);
   }
+}
+
+TEST_F(FileCheckpoints, WriteOnlyTheReferencesThatHaveChanged) {
+  constexpr uint64_t kPooledBlocks = 256;
+  ScratchFile file(folder_);
+  const Bytes pool = draw(kPooledBlocks * kSummedBytes);
+  const auto write_pooled = [&](uint64_t block) {
+    file.write(block * kSummedBytes, ByteView(pool).subspan(random_.below(kPooledBlocks) * kSummedBytes, kSummedBytes));
+  };
+  for (uint64_t block = 0; block < 256 * kMiB / kSummedBytes; ++block) {
+    block / 1000 == 7 ? void() : write_pooled(block);
+  }
+  begin_checkpoint();
+  EXPECT_LT(finish_checkpoint(), pool.size() + file.size() / 1000);
+  write_pooled(7'100);
+  begin_checkpoint();
+  EXPECT_LT(finish_checkpoint(), 3 * kSummedBytes);
 }
 
 TEST_F(FileCheckpoints, HoldEqualFilesOnce) {
@@ -237,12 +248,12 @@ TEST_F(FileCheckpoints, HaveAFileThatIsRemovedBeforeTheyAreWritten) {
   EXPECT_GT(finish_checkpoint(), 3 * kMiB);
 }
 
-TEST_F(FileCheckpoints, TakeNothingThatTheHostHasDamaged) {
+TEST_F(FileCheckpoints, GiveAMappingNothingThatTheHostHasDamaged) {
   ScratchFile file(folder_);
   file.write(0, draw(3 * kMiB));
   begin_checkpoint();
-  fs::resize_file(world_.scratch_folder_of(0) + "/0", 3 * kMiB - 8);
-  EXPECT_THROW(finish_checkpoint(), std::runtime_error);
+  finish_checkpoint();
+  fs::resize_file(checkpoint() / engine::pack_name(pinned_.begin()->second), 3 * kMiB - 8);
   file.add_mapping();
   EXPECT_DEATH(load(file, 3 * kMiB - 1, 1), "this host's disk has changed");
 }

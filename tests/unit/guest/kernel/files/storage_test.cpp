@@ -9,31 +9,23 @@
 #include <set>
 
 #include "base/random.h"
-#include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/storage/undo_log.h"
-#include "guest/world.h"
+#include "support/plain_image.h"
+#include "with_host_store.h"
 
 namespace simclock::kernel {
 namespace {
 
 constexpr uint64_t kMostBytes = uint64_t{1} << 42;
 
-class Storage : public ::testing::Test {
+class Storage : public WithHostStore {
  protected:
-  static void SetUpTestSuite() {
-    descriptor_cache::prepare();
-    CacheShare::prepare();
-  }
-  Storage() { guest::set_world(world_); }
-  ~Storage() override { std::filesystem::remove_all(world_.folders().scratch); }
-
   static Bytes bytes_in(const Contents& contents) {
     Bytes bytes(contents.size());
     contents.read(0, bytes);
     return bytes;
   }
 
-  guest::World world_{{}, {.scratch = ::testing::TempDir() + "storage" + std::to_string(getpid())}, {}};
   ScratchFolder folder_{0, 0, {[](auto) {}, [] { return 1; }}};
 };
 
@@ -212,15 +204,36 @@ TEST_F(Storage, AFileKeepsItsBytesThroughEveryChangeAndMove) {
   }
 }
 
-TEST_F(Storage, ARestoreKeepsWhatAMappingStoredPastTheEnd) {
-  struct Image final : ByteSink, ByteSource {
-    void write(ByteView bytes) override { held.insert(held.end(), bytes.begin(), bytes.end()); }
-    void read(MutableByteView bytes) override {
-      std::copy_n(held.begin(), bytes.size(), bytes.begin());
-      held.erase(held.begin(), held.begin() + std::ssize(bytes));
+TEST_F(Storage, CopiesShareBlocksAndThenChangeAlone) {
+  Random random(1, "copies");
+  std::array<Contents, 2> files{Contents(folder_), Contents(folder_)};
+  std::array<Bytes, 2> expected;
+  const auto draw_place = [&] {
+    return random.below(200) * kSummedBytes + (random.chance(0.6) ? 0 : random.below(2) * 100);
+  };
+  for (int step = 0; step < 1000; ++step) {
+    const size_t to = random.below(2);
+    const uint64_t offset = draw_place();
+    const uint64_t from = std::min(draw_place(), expected[1 - to].size());
+    const ByteView source = ByteView(expected[1 - to]).subspan(from);
+    Bytes bytes(1 + draw_place() / (random.chance(0.5) ? 2 : 400));
+    if (random.chance(0.5) && !source.empty()) {
+      bytes.assign(source.begin(), source.begin() + std::min(std::ssize(bytes), std::ssize(source)));
+      files[to].copy_from(files[1 - to], from, offset, bytes.size());
+    } else {
+      random.chance(0.8) ? random.fill(bytes) : void();
+      files[to].write(offset, bytes);
     }
-    std::deque<uint8_t> held;
-  } image;
+    expected[to].resize(std::max(expected[to].size(), offset + bytes.size()));
+    copy_bytes(bytes, &expected[to][offset]);
+    ASSERT_TRUE(bytes_in(files[0]) == expected[0] && bytes_in(files[1]) == expected[1]) << "step " << step;
+  }
+  std::ranges::for_each(files, [](Contents& file) { file.resize(0); });
+  EXPECT_EQ(store_->bytes_owned_by(0), 0);
+}
+
+TEST_F(Storage, ARestoreKeepsWhatAMappingStoredPastTheEnd) {
+  testing::PlainImage image;
   for (const size_t size : {1, 100, 4095, 4097, 70'000}) {
     ScratchFile file(folder_);
     file.resize(size);
@@ -247,7 +260,9 @@ TEST_F(Storage, AHostThatCannotWriteEndsTheWorker) {
     signal(SIGXFSZ, SIG_IGN);
     const rlimit limit{4096, 4096};
     setrlimit(RLIMIT_FSIZE, &limit);
-    Contents(folder_).write(0, Bytes(8192));
+    Bytes bytes(32 << 20);
+    Random(1, "too large").fill(bytes);
+    Contents(folder_).write(0, bytes);
   };
   EXPECT_DEATH(write_past_the_hosts_limit(), "this host cannot write .* for a guest: File too large");
 }

@@ -1,0 +1,74 @@
+#include "engine/host/block_keeper.h"
+
+#include "base/disk_reserve.h"
+
+namespace simclock::engine {
+namespace {
+
+// Each writes over a gigabyte a second.
+constexpr size_t kMostTendingThreads = 4;
+
+}  // namespace
+
+BlockKeeper::BlockKeeper(const HostJob& job, size_t workers, const std::function<void(EngineEvent)>& on_event)
+    : memory_(blocks::Store::create(job.scratch_folder, workers)), store_(memory_), keeper_(store_) {
+  for (const std::string& path : job.restore ? job.restore->packs : std::vector<std::string>{}) {
+    listed_[job.restore->at].insert(pack_at(path).value_or(0));
+  }
+  while (threads_.size() < std::min({std::max<size_t>(job.spare_cores, 1), workers, kMostTendingThreads})) {
+    threads_.emplace_back([this, &on_event] {
+      try {
+        tend();
+      } catch (const blocks::Abandoned&) {
+        // Nothing needs the blocks any more.
+      } catch (const std::exception& error) {
+        on_event(Broken{Broken::Cause::kWorkerDied,
+                        "this host cannot keep its guests' files: " + std::string(error.what())});
+      }
+    });
+  }
+}
+
+void BlockKeeper::tend() {
+  for (;;) {
+    const uint32_t rings = keeper_.rings();
+    try {
+      while (keeper_.work()) {
+      }
+    } catch (const std::system_error& error) {
+      // The blocks stay in memory. A worker that runs out of that finds out why.
+      is_lack_of_room(error) ? void() : throw;
+    }
+    keeper_.await_ring(rings);
+  }
+}
+
+void BlockKeeper::begin_checkpoint(Instant committed) {
+  const std::scoped_lock lock(mutex_);
+  committed_ = committed;
+  std::erase_if(listed_, [&](const auto& checkpoint) { return checkpoint.first != committed; });
+}
+
+bool BlockKeeper::is_new(Instant at, PackId pack) {
+  const std::scoped_lock lock(mutex_);
+  return listed_[at].insert(pack).second && !listed_[committed_].contains(pack);
+}
+
+void BlockKeeper::add_to_checkpoint(const CheckpointWritten& report, const std::filesystem::path& folder,
+                                    CheckpointRoom& disk, const std::function<void(WrittenPack)>& on_new) {
+  for (const auto& [number, id] : report.block_packs) {
+    if (is_new(report.at, id)) {
+      disk.demand(folder, keeper_.unwritten_bytes(number));
+      const blocks::PackSummary summary = keeper_.publish(number, folder / pack_name(id));
+      on_new({pack_name(id), summary.length, summary.checksum});
+    }
+  }
+}
+
+void BlockKeeper::unpin(const blocks::PackIds& packs) {
+  for (const auto& [number, id] : packs) {
+    keeper_.unpin(number);
+  }
+}
+
+}  // namespace simclock::engine

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "blocks/keeper.h"
+#include "blocks/listing.h"
+#include "engine/host_engine.h"
+
+namespace simclock::engine {
+
+// An agent's side of its workers' store of blocks: threads that tend it, and the packs that it gives to checkpoints.
+class BlockKeeper {
+ public:
+  BlockKeeper(const HostJob& job, size_t workers, const std::function<void(EngineEvent)>& on_event);
+  ~BlockKeeper() { abandon(); }
+
+  [[nodiscard]] int descriptor() const { return memory_.get(); }
+  [[nodiscard]] const blocks::Store& store() const { return store_; }
+
+  // Before any worker is told. `committed` is the instant of the checkpoint that it builds on.
+  void begin_checkpoint(Instant committed);
+  // Gives the checkpoint those of a worker's packs that it does not have yet, and tells of each. It throws as a
+  // blocks::Keeper does, and for a lack of room.
+  void add_to_checkpoint(const CheckpointWritten& report, const std::filesystem::path& folder, CheckpointRoom& disk,
+                         const std::function<void(WrittenPack)>& on_new);
+  void unpin(const blocks::PackIds& packs);
+
+  // Once the workers have been killed.
+  void abandon() { keeper_.abandon(); }
+
+ private:
+  void tend();
+  [[nodiscard]] bool is_new(Instant at, PackId pack);
+
+  FileDescriptor memory_;
+  blocks::Store store_;
+  blocks::Keeper keeper_;
+  std::mutex mutex_;
+  Instant committed_;
+  std::map<Instant, std::set<PackId>> listed_;  // By checkpoint.
+  std::list<std::jthread> threads_;
+};
+
+}  // namespace simclock::engine
