@@ -39,7 +39,7 @@ FileDescriptor Store::create(const std::filesystem::path& scratch, uint32_t writ
   Header& header = store.tables_->header;
   header.key.draw();
   check_call(getrandom(&header.first_id, sizeof header.first_id, 0), "cannot draw names for packs");
-  const std::string folder = std::filesystem::absolute(scratch) / fmt::format("blocks-{:08x}", header.first_id >> 32);
+  const std::string folder = scratch / fmt::format("blocks-{:08x}", header.first_id >> 32);
   folder.copy(header.folder.data(), header.folder.size() - 1);
   header.writers = writers;
   for (; header.free_buffers < buffers; ++header.free_buffers) {

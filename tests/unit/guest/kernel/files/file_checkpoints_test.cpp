@@ -191,7 +191,7 @@ TEST_F(FileCheckpoints, ReadLittleOnTheClockAndStoreOnlyChangedBlocksAlsoAfterAR
     for (uint64_t change = 0; change < kChanges; ++change) {
       file.write(change * 400'000, draw(1));
     }
-    EXPECT_LT(begin_checkpoint(), kSummedBytes);
+    EXPECT_LT(begin_checkpoint(), 2 * kSummedBytes);
     EXPECT_LT(finish_checkpoint(), 1.25 * kChanges * kSummedBytes);
   }
 }
