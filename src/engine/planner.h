@@ -16,14 +16,16 @@ enum class Placement : uint8_t { kSpread, kAuto };
 
 struct GuestSize {
   uint64_t memory_bytes = 0;
-  uint64_t file_bytes = 0;  // On its host's disk, while it runs.
+  uint64_t file_bytes = 0;   // On its host's disk, while it runs.
+  uint64_t block_bytes = 0;  // The part of those that is in the store of blocks, whose packs its checkpoints share.
 
   GuestSize& operator+=(const GuestSize& other) {
     memory_bytes += other.memory_bytes;
     file_bytes += other.file_bytes;
+    block_bytes += other.block_bytes;
     return *this;
   }
-  SIMCLOCK_FIELDS(memory_bytes, file_bytes)
+  SIMCLOCK_FIELDS(memory_bytes, file_bytes, SinceFormat(11, block_bytes))
 };
 
 // Of the checkpoint that is to be restored.
@@ -60,6 +62,7 @@ struct PlanRequest {
   std::vector<GuestSize> guest_sizes;  // Empty until they are known.
   std::vector<StoredPack> packs;
   std::vector<std::vector<uint32_t>> guest_packs;  // Positions in `packs`.
+  std::vector<uint64_t> guest_bytes_in_packs;      // So much of its files needs no room beside those.
   // No host gets more than this share of its room, unless no plan can keep to that, or only a much slower one.
   double most_fill = kFullHost;
 };

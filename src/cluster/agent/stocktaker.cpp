@@ -105,7 +105,7 @@ Stock Stocktaker::take_stock() {
   for (const auto& [guest, weight] : seen.weights) {
     // An image also has the memory of the guest's own processes, which the workers' does not.
     const uint64_t memory = std::max<uint64_t>(seen.memory_bytes * (weight / all_weights), seen.images[guest]);
-    stock.guests[guest] = {memory, bytes_taken_by(seen.folders[guest]) + seen.blocks[guest]};
+    stock.guests[guest] = {memory, bytes_taken_by(seen.folders[guest]) + seen.blocks[guest], seen.blocks[guest]};
     file_bytes += stock.guests[guest].file_bytes;
   }
   file_bytes_ = file_bytes;

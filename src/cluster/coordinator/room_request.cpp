@@ -84,6 +84,8 @@ void describe_room(engine::PlanRequest& request, const Hosts& members, const Sto
   for (const auto& [guest, size] : stocks.sizes()) {
     request.guest_sizes.resize(guests);
     request.guest_sizes.at(guest) = size;
+    request.guest_bytes_in_packs.resize(guests);
+    request.guest_bytes_in_packs.at(guest) = manifest.bytes_in_packs(guest, size);
     request.guests_bytes += static_cast<uint64_t>(size.memory_bytes / engine::kComfortableFill);
   }
   // Guests that have outgrown one plan may well be growing still.

@@ -17,15 +17,18 @@ class KeeperChoice {
       : team_(team), hosts_(team.keepers()), holdings_(holdings), readers_(readers_of_packs(history.manifest, plan)) {
     const StockBook& stocks = team.roster.stocks();
     std::map<HostId, uint64_t> files;
+    std::map<HostId, uint64_t> in_packs;
     for (const engine::WorkerSummary& worker : plan.workers) {
       for (const GuestId guest : worker.guests) {
-        files[worker.host] += stocks.sizes().contains(guest) ? stocks.sizes().at(guest).file_bytes : 0;
+        const engine::GuestSize size = stocks.sizes().contains(guest) ? stocks.sizes().at(guest) : engine::GuestSize{};
+        files[worker.host] += size.file_bytes;
+        in_packs[worker.host] += history.manifest.bytes_in_packs(guest, size);
       }
     }
     for (const HostId host : hosts_) {
       const Stock* stock = stocks.of(host);
       room_[host] = stock == nullptr ? DiskSpace::kNoLimit
-                                     : stock->disk_free_bytes + stock->passing_bytes - files[host] -
+                                     : stock->disk_free_bytes + stock->passing_bytes + in_packs[host] - files[host] -
                                            kept_from_recoveries(stock->disk_size_bytes, files[host]);
     }
     for (const StoredFile& file : history.files()) {

@@ -120,6 +120,11 @@ struct CheckpointManifest {
   std::map<GuestId, engine::GuestSize> sizes;   // As last measured, for a coordinator that has not seen them run.
   engine::PieceLabels labels;
   std::optional<LedgerBookmark> bookmark;
+
+  // Of the files of a guest that has this size, those that a restore uses where they lie.
+  [[nodiscard]] uint64_t bytes_in_packs(GuestId guest, const engine::GuestSize& size) const {
+    return packs.contains(guest) && sizes.contains(guest) ? std::min(sizes.at(guest).block_bytes, size.file_bytes) : 0;
+  }
   SIMCLOCK_FIELDS(id, unresolved, pieces, network_pieces, files_read, SinceFormat(3, packs), SinceFormat(4, sizes),
                   SinceFormat(6, labels), SinceFormat(11, bookmark))
 };

@@ -52,6 +52,7 @@ void StockBook::note(HostId host, Stock stock) {
     // Only the sum is measured, so the shares of two measurements must not be mixed.
     known.memory_bytes = is_later || memory_now > memory_known ? size.memory_bytes : known.memory_bytes;
     known.file_bytes = std::max(size.file_bytes, is_later ? 0 : known.file_bytes);
+    known.block_bytes = size.block_bytes;
     sized_at_[guest] = std::max(sized_at_[guest], stock.clock);
   }
   // The stock that was too little may have been from before the disk filled.

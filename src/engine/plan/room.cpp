@@ -30,6 +30,7 @@ Room::Party Room::party_of(std::span<const GuestId> guests) const {
   std::set<uint32_t> packs;
   for (const GuestId guest : guests) {
     party.size += guest < request_.guest_sizes.size() ? request_.guest_sizes[guest] : GuestSize{};
+    party.bytes_in_packs += guest < request_.guest_bytes_in_packs.size() ? request_.guest_bytes_in_packs[guest] : 0;
     if (guest < request_.guest_packs.size()) {
       packs.insert(request_.guest_packs[guest].begin(), request_.guest_packs[guest].end());
     }
@@ -57,8 +58,8 @@ double Room::fill_with(uint32_t host, const Party& party) const {
   const auto held = memory_.find(offer.machine);
   const DiskUse use = use_of(offer.disk);
   const uint64_t files = use.guests.file_bytes + party.size.file_bytes;
-  const uint64_t on_disk =
-      files + use.fetched + bytes_to_fetch(host, party) + kept_from_recoveries(offer.disk_size_bytes, files);
+  const uint64_t on_disk = files - use.bytes_in_packs - party.bytes_in_packs + use.fetched +
+                           bytes_to_fetch(host, party) + kept_from_recoveries(offer.disk_size_bytes, files);
   return std::max(share_of((held == memory_.end() ? 0 : held->second) + party.size.memory_bytes, offer.memory_bytes),
                   share_of(on_disk, offer.disk_bytes));
 }
@@ -67,7 +68,7 @@ double Room::checkpoint_fill_with(uint32_t host, const Party& party) const {
   const HostOffer& offer = request_.hosts[host];
   DiskUse use = use_of(offer.disk);
   const GuestSize& guests = use.guests += party.size;
-  // The live files, and a checkpoint of them and of the memory.
+  // The live files, as much again for another host's copies or for what is rewritten, and a checkpoint of the memory.
   const uint64_t needed =
       2 * guests.file_bytes + guests.memory_bytes + kept_from_checkpoints(offer.disk_size_bytes, guests.file_bytes);
   return offer.disk_bytes == 0 ? 0 : share_of(needed, offer.disk_bytes + use.packs_there);
@@ -79,6 +80,7 @@ void Room::seat(uint32_t host, const Party& party) {
   checkpoint_fill_ = std::max(checkpoint_fill_, checkpoint_fill_with(host, party));
   memory_[offer.machine] += party.size.memory_bytes;
   disks_[offer.disk].guests += party.size;
+  disks_[offer.disk].bytes_in_packs += party.bytes_in_packs;
   disks_[offer.disk].fetched += bytes_to_fetch(host, party);
   fetched_[host].insert(party.packs.begin(), party.packs.end());
 }

@@ -7,8 +7,9 @@
 
 namespace simclock::engine {
 
-// The hosts' memory and disks, as guests are seated on them. A host needs its guests' memory, their live files, and
-// every pack of theirs that it does not have. A *fill* is what is needed, as a share of the room that there is.
+// The hosts' memory and disks, as guests are seated on them. A host needs its guests' memory, every pack of
+// theirs that it does not have, and the rest of their files. A *fill* is what is needed, as a share of the room that
+// there is.
 class Room {
  public:
   // `request` must outlive it.
@@ -19,6 +20,7 @@ class Room {
   struct Party {
     GuestSize size;
     std::vector<uint32_t> packs;
+    uint64_t bytes_in_packs = 0;
   };
   [[nodiscard]] Party party_of(std::span<const GuestId> guests) const;
 
@@ -40,6 +42,7 @@ class Room {
  private:
   struct DiskUse {
     GuestSize guests;
+    uint64_t bytes_in_packs = 0;
     uint64_t fetched = 0;
     uint64_t packs_there = 0;
   };

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from support.harness import SIMCLOCK, children_of, wait_for
+from support.harness import SIMCLOCK, children_of, live_glob, wait_for
 from support.rig import PORT
 
 FOR_EVER = "1000h"
@@ -544,13 +544,18 @@ USES = {
 
 
 def owners(use, naps=600, **keys):
-    script = f"cp /bin/echo own; sync; for i in $(seq {naps}); do sleep 0.01; done; {use}"
+    """The ballast fills the pack that `own` is the first in, which then goes to the disk."""
+    script = f"cp /bin/echo own; head -c 5M /dev/urandom >/tmp/ballast; sync; for i in $(seq {naps}); do sleep 0.01; done; {use}"
     return {"duration": "60s", "guests": {"a": {"count": 2, "run": ["sh", "-c", script], **keys}}}
 
 
-def spoil_live_file(run, change, is_wanted=lambda file: file.stat().st_size == os.stat("/bin/echo").st_size):
+def spoil_live_file(run, change, pattern="blocks-*/*"):
     def find():
-        return next(filter(is_wanted, run.dir.glob("agents/host1/runs/*/scratch/*/work/guest*/*")), None)
+        files = live_glob(run.dir, f"agents/host1/runs/*/scratch/*/work/{pattern}")
+        return next((file for file in files if is_whole(file)), None)
+
+    def is_whole(file):
+        return file.name == "disk" or file.read_bytes().endswith(b"blocks 1")
 
     change(wait_for(find, "a guest's live file"))
 
@@ -606,14 +611,14 @@ def test_a_vms_disk_that_the_host_spoils_is_made_again(simclock, change):
         # A VM that is moved boots again with a new disk. On one core of one host, no move has anything to gain.
         one_place = {"cores": 1, "set": "guests.a.host=1"}
         run = simclock.start(scenario, hosts=3, placement="spread", checkpoint_every="1h", **one_place)
-        spoil_live_file(run, spoil, lambda file: file.name == "disk")
+        spoil_live_file(run, spoil, "guest*/disk")
     assert run.wait().digest == simclock.run(scenario).digest
     assert "/disk" in run.summary["recoveries"][0]["cause"]
 
 
 @pytest.mark.parametrize("kind", ["process", "vm"])
 def test_a_guest_that_fills_its_hosts_disk_is_named_before_it_is_full(simclock, kind):
-    hog = {"kind": kind, "start": "1s", "run": "dd if=/dev/zero of=big bs=1M oflag=dsync"}
+    hog = {"kind": kind, "start": "1s", "run": "dd if=/dev/urandom of=big bs=1M oflag=dsync"}
     scenario = {"duration": FOR_EVER, "guests": {"calm": {"run": "sh -c 'seq 9999 >small; sleep 1000h'"}, "hog": hog}}
     script = 'mkdir disk && mount -t tmpfs -o size=200m none disk && "$@"; "$1" verify disk/out; echo $?'
     wrapper = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c", script, "sh"]

@@ -11,7 +11,7 @@ import time
 import pytest
 
 from support.disk_faults import DiskFault
-from support.harness import PROGRAMS, Run, flags, live_glob, wait_for
+from support.harness import PROGRAMS, Run, flags, live_glob, live_packs, wait_for
 from support.recovering import run_to, until
 from support.rig import DESKS, PORT
 
@@ -296,7 +296,7 @@ def test_new_workers_wait_for_the_room_of_a_file_that_has_only_lost_its_name(sim
     with simclock.held_at(5):
         run = rig.start(scenario, checkpoint_every="1h", host_timeout="1h")
         wait_for(lambda: any(line["saved_until_ns"] > 2e9 for line in run.progress), "the files")
-        hoard = max(live_glob(rig.data(0), "runs/*/scratch/*/work/guest*/*"), key=os.path.getsize)
+        hoard = max(live_packs(rig.data(0)), key=os.path.getsize)
         fault.begin("truncate", "*/scratch/000001-*")
         rig.pause(1)  # The next epoch waits for its vote.
         os.kill(rig.workers(0)[0], signal.SIGKILL)
@@ -317,7 +317,7 @@ def test_an_old_file_that_is_still_open_gives_its_room_back(simclock, make_rig, 
         with simclock.held_at(5):
             run = rig.start(scenario, checkpoint_every="1h", host_timeout="1h")
             wait_for(lambda: any(line["virtual_ns"] > 2e9 for line in run.progress), "the files")
-            hoard = max(live_glob(rig.data(0), "runs/*/scratch/*/work/guest*/*"), key=os.path.getsize)
+            hoard = max(live_packs(rig.data(0)), key=os.path.getsize)
             dying_process.enter_context(hoard.open())
             os.kill(rig.workers(0)[0], signal.SIGKILL)
         assert len(run.wait().summary["recoveries"]) == 1

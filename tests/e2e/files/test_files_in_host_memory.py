@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from support.harness import PROGRAMS, family_of, live_glob
+from support.harness import PROGRAMS, family_of, live_glob, live_packs, wait_for
 from support.recovering import OFTEN, until
 from support.small_programs import compile_c
 from support.vm_harness import python
@@ -37,8 +37,8 @@ def test_a_mapped_file_takes_half_the_guests_memory_and_its_damage_is_found(simc
         run = simclock.start(scenario, hosts=3, cores=1, checkpoint_every="1h")
         until(run, lambda line: line["virtual_ns"] == gate.nanoseconds)
         assert 0 < bytes_in_memory(run) <= 9 * MIB
-        [file] = live_glob(run.dir, "agents/*/runs/*/scratch/*/work/guest*/*")
-        file.write_bytes(b"x" * file.stat().st_size)
+        for file in live_packs(run.dir):
+            file.write_bytes(b"x" * file.stat().st_size)
     assert "this host's disk has changed" in run.wait().summary["recoveries"][0]["cause"]
     assert run.stdout("a") == "right\n" * 2
 
@@ -49,7 +49,7 @@ def test_a_hole_or_a_core_dump_keeps_to_the_caches_limit(simclock, use):
 import mmap, resource
 resource.setrlimit(resource.RLIMIT_CORE, (-1, -1))
 fd = os.open("/tmp", os.O_RDWR | os.O_TMPFILE)
-for _ in range(48): os.write(fd, b"x" * (1 << 20))
+for _ in range(48): os.write(fd, os.urandom((1 << 20) - 1) + b"x")
 view = mmap.mmap(fd, 0)
 time.sleep(1.5)
 {use}
@@ -62,8 +62,8 @@ time.sleep(3)
         run = simclock.start({"duration": "9s", "guests": {"a": guest}}, cores=1, checkpoint_every="1h")
         until(run, lambda line: line["virtual_ns"] == gate.nanoseconds)
         if is_hole:  # To read in what it removes would now end the worker.
-            [file] = live_glob(run.dir, "agents/*/runs/*/scratch/*/work/guest*/*")
-            os.truncate(file, 0)
+            for file in wait_for(lambda: live_packs(run.dir), "the file's blocks"):
+                os.truncate(file, 0)
         gate.move_to(3 * 10**9)
         until(run, lambda line: line["virtual_ns"] == gate.nanoseconds)
         assert bytes_in_memory(run) <= 17 * MIB

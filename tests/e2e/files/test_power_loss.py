@@ -6,7 +6,7 @@ import textwrap
 
 import pytest
 
-from support.harness import PROGRAMS, live_glob, wait_for
+from support.harness import PROGRAMS, bytes_in, live_glob, live_packs, wait_for
 
 PRELUDE = """
 import ctypes, glob, os, random, time, zlib
@@ -166,20 +166,21 @@ def test_writeback_needs_the_disk(simclock, disk, outage, left):
 
 @pytest.mark.parametrize(
     "churn",
-    ["cat seed > new$i; rm new$i", "cat seed >> old$i; rm old$i", "cat seed > same", "cat seed > new; mv new same"],
+    ["fresh > new$i; rm new$i", "fresh >> old$i; rm old$i", "fresh > same", "fresh > new; mv new same"],
 )
 def test_the_host_keeps_no_bytes_that_a_kill_could_not_bring_back(simclock, churn):
     script = f"""
-        yes | head -c 1M > seed; touch $(seq -f old%g 40); sync
+        fresh() {{ head -c 1M /dev/urandom; }}; fresh > seed; touch $(seq -f old%g 40); sync
         for i in $(seq 40); do {churn}; done; echo done; sleep 99
     """
     guest = {"run": ["sh", "-ec", script], "cpu": "free", "expect": "any"}
     with simclock.held_at(20):
-        run = simclock.start({"duration": "100s", "guests": {"a": guest}, "events": [{"at": "90s", "kill": "a"}]})
-        wait_for(lambda: any(line["virtual_ns"] > 10**10 for line in run.progress), "the guest to be done")
-        held = [file.stat().st_blocks * 512 for file in live_glob(run.dir, "agents/**/scratch*/**") if file.is_file()]
+        scenario = {"duration": "100s", "guests": {"a": guest}, "events": [{"at": "90s", "kill": "a"}]}
+        run = simclock.start(scenario, checkpoint_every="100ms")
+        wait_for(lambda: any(line["checkpoint_ns"] > 10**10 for line in run.progress), "the guest to be done")
+        # A checkpoint has put all its blocks on the disk, where a pack of 4 MiB may be mostly dead.
+        wait_for(lambda: 1 << 20 <= bytes_in(live_packs(run.dir)) < 9 << 20, "the dead blocks to go")
     assert run.wait().stdout("a") == "done\n"
-    assert 1 << 20 <= sum(held) < 5 << 20
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -35,6 +35,21 @@ def wait_for(condition, what, patience=PATIENCE):
     return value
 
 
+def live_packs(folder):
+    """The packs on disk that hold the live files of the guests of the agents under that folder."""
+    return live_glob(folder, "**/runs/*/scratch/*/work/blocks-*/*")
+
+
+def bytes_in(files):
+    """Files may go meanwhile, and one with several names counts once."""
+    sizes = {}
+    for file in files:
+        with contextlib.suppress(FileNotFoundError):
+            status = file.stat()
+            sizes[status.st_ino] = status.st_blocks * 512
+    return sum(sizes.values())
+
+
 def live_glob(folder, pattern):
     """Path.glob raises if a folder goes while it looks."""
     return [folder / name for name in sorted(glob.glob(pattern, root_dir=folder, recursive=True, include_hidden=True))]

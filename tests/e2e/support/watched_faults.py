@@ -118,11 +118,11 @@ def overwrite_some(trial):
 
 
 def live_files_changed(trial):
-    change_scratch(trial, "work/guest*/*", overwrite_some(trial))
+    change_scratch(trial, "work/blocks-*/*", overwrite_some(trial))
 
 
 def live_files_truncated(trial):
-    change_scratch(trial, "work/guest*/*", lambda file, size: file.truncate(trial.random.randrange(size + 1)))
+    change_scratch(trial, "work/blocks-*/*", lambda file, size: file.truncate(trial.random.randrange(size + 1)))
 
 
 def mapped_program_overwritten(trial):
