@@ -596,7 +596,8 @@ def test_a_spoilt_file_enters_no_checkpoint(simclock):
     run = simclock.start(scenario, hosts=3, placement="spread", checkpoint_every="100ms")
     spoil_live_file(run, in_place)
     [recovery] = wait_for(lambda: run.summary["recoveries"], "a recovery")
-    assert "this host's disk has changed" in recovery["cause"]
+    # The pack is checked as it enters a checkpoint, and read again now and then.
+    assert "/pack-" in recovery["cause"] and "damaged" in recovery["cause"]
 
 
 @pytest.mark.parametrize("change", ["overwritten", "truncated"])

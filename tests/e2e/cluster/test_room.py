@@ -140,7 +140,7 @@ def test_guests_that_cannot_fit_in_the_hosts_memory_are_refused(make_rig):
 
 
 def test_a_checkpoint_gives_way_to_files(simclock, make_rig, hoarders):
-    scenario = hoarders(1, files=60, later=60)
+    scenario = hoarders(1, memory=60, later=120)
     with checkpointed(simclock, small_disks(make_rig, 1, "170m"), scenario) as run:
         pass
     assert run.wait().digest == simclock.run(scenario).digest
@@ -149,7 +149,7 @@ def test_a_checkpoint_gives_way_to_files(simclock, make_rig, hoarders):
 
 
 def test_a_checkpoint_leaves_guests_their_room_even_while_it_is_written(simclock, make_rig, hoarders):
-    scenario = hoarders(1, files=250, disk={"latency": "1ns", "iops": 10**9, "bandwidth": "1000GBps"})
+    scenario = hoarders(1, memory=150, files=250, disk={"latency": "1ns", "iops": 10**9, "bandwidth": "1000GBps"})
     rig = make_rig(1)
     writes = DiskFault(simclock).restart_agent(rig, 0).begin("write", "*/pack-*", times=0)
     rig.resize_disk(0, "400m")
@@ -346,7 +346,7 @@ def test_files_that_scratch_only_links_to_are_not_emptied(simclock, make_rig, ho
 
 
 def test_a_warm_up_gives_way_to_files(simclock, make_rig, hoarders):
-    scenario = hoarders(1, files=60, later=70)
+    scenario = hoarders(1, memory=60, later=130)
     scenario["guests"]["idle"] = {"at": "r0", "run": "sleep 9"}
     scenario["events"] = [{"at": "7s..8s", "for": "100ms", "pause": "idle"}]
     rig = small_disks(make_rig, 1, "170m")

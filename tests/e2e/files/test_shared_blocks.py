@@ -1,0 +1,117 @@
+"""A host keeps each distinct block of its guests' files once, and its checkpoints share those."""
+
+import csv
+import os
+import signal
+
+import pytest
+
+from support.harness import PROGRAMS, bytes_in, children_of, live_glob, live_packs, wait_for
+from support.recovering import OFTEN, run_to, until
+from support.small_programs import compile_c
+
+MIB = 1 << 20
+QUICK_DISK = {"latency": "1ns", "iops": 10**9, "bandwidth": "1000GBps"}
+
+
+def churners(simclock, count, megabytes, pooled, changes, **keys):
+    program = compile_c(simclock, (PROGRAMS / "files/churner.c").read_text())
+    guests = {"count": count, "run": f"{program} {megabytes} {pooled} {changes} 40", "cpu": "free", "disk": QUICK_DISK}
+    return {"duration": "100s", "guests": {"g": {**guests, "access": {"latency": "5ms"}, **keys}}}
+
+
+def disk_of_hosts(run):
+    files = live_glob(run.dir, "agents/*/runs/*/checkpoints/*/*") + live_packs(run.dir)
+    return bytes_in(files)
+
+
+def check_right(run, plain):
+    assert run.wait().digest == plain.wait().digest
+    assert {file.read_text() for file in live_glob(run.dir, "guests/g*/stdout")} == {"0 wrong\n"}
+
+
+@pytest.mark.parametrize("source", ["cat /dev/zero", "yes pattern"])
+def test_zeros_or_one_pattern_take_next_to_no_disk(simclock, source):
+    script = f"{source} | dd of=/tmp/f bs=1M count=256 iflag=fullblock; sleep 2; {source} | cmp -n 256M - /tmp/f"
+    scenario = {"duration": "9s", "guests": {"a": {"run": ["sh", "-ec", script], "cpu": "free", "disk": QUICK_DISK}}}
+    with simclock.held_at(1) as gate:
+        run = run_to(simclock.start(scenario, hosts=2, **OFTEN), gate, 1)
+        assert disk_of_hosts(run) < 5 * MIB
+    run.wait()
+
+
+def test_what_is_written_once_takes_twice_its_size_on_two_hosts(simclock):
+    with simclock.held_at(1) as gate:
+        run = simclock.start(churners(simclock, 4, 16, 0, 0), hosts=2, placement="spread", **OFTEN)
+        assert 2 * 64 * MIB < disk_of_hosts(run_to(run, gate, 1)) < 2.1 * 64 * MIB
+    run.wait()
+
+
+def test_the_workers_of_a_host_share_their_blocks(simclock):
+    with simclock.held_at(1) as gate:
+        run = run_to(simclock.start(churners(simclock, 4, 32, 100, 0), cores=4, placement="spread", **OFTEN), gate, 1)
+        assert sum(len(children_of(host["pid"])) for host in run.hosts) > 1
+        assert 7 * MIB < bytes_in(live_packs(run.dir)) < 9 * MIB * sum(host["guests"] > 0 for host in run.hosts)
+    run.wait()
+
+
+def test_rewritten_blocks_give_their_room_back(simclock):
+    with simclock.held_at(3):
+        run = simclock.start(churners(simclock, 1, 16, 0, 1000), checkpoint_every="1h")
+        until(run, lambda line: line["virtual_ns"] == 3e9)
+        wait_for(lambda: bytes_in(live_packs(run.dir)) < 1.5 * 16 * MIB + 5 * MIB, "the dead blocks to go")
+    assert run.wait().stdout("g0") == "0 wrong\n"
+
+
+@pytest.mark.parametrize("fault", [{"corrupt": "g0", "files": "f", "bits": 50}, {"kill": "g0", "for": "100ms"}])
+def test_a_fault_of_one_guests_disk_leaves_equal_blocks_of_others_alone(simclock, fault):
+    script = "[ -e f ] || { seq 99999 >f; sync; seq 99999 | rev | dd of=f conv=notrunc; sleep 2; }; md5sum <f"
+    guests = {"g": {"count": 2, "run": ["sh", "-c", script], "cpu": "free", "disk": {"crash": "torn"}}}
+    struck = simclock.run({"duration": "9s", "guests": guests, "events": [{"at": "1s", **fault}]}, cores=1)
+    plain = simclock.run({"duration": "9s", "guests": guests}, cores=1)
+    assert struck.stdout("g0") != struck.stdout("g1") == plain.stdout("g1") == plain.stdout("g0")
+
+
+def test_churned_blocks_come_through_lost_hosts_dead_workers_and_a_resume(simclock):
+    scenario = churners(simclock, 6, 6, 50, 200)
+    with simclock.held_at(1) as gate:
+        run = run_to(simclock.start(scenario, hosts=5, placement="spread", **OFTEN), gate, 1)
+        os.kill(next(host["pid"] for host in run.hosts if host["guests"]), signal.SIGKILL)
+        until(run, lambda line: line["epoch"] > 1)
+        run_to(run, gate, 2)
+        os.kill(next(worker for host in run.hosts for worker in children_of(host["pid"])), signal.SIGKILL)
+        run_to(run, gate, 3)
+        run.process.kill()
+        run.wait(status=None)
+    resumed = simclock.start_resume(run.dir)
+    check_right(resumed, simclock.start(scenario))
+    assert resumed.summary["recoveries"][-1]["resumed_from_ns"] == 3e9
+
+
+def test_a_shared_block_that_a_disk_damages_is_mended_from_the_other_copy(simclock):
+    scenario = churners(simclock, 4, 16, 100, 0, host=0)
+    with simclock.held_at(1) as gate:
+        run = run_to(simclock.start(scenario, hosts=3, checkpoint_every="500ms"), gate, 1)
+        pack = max(live_packs(run.dir), key=os.path.getsize)
+        before = pack.stat()
+        with pack.open("r+b") as opened:
+            opened.write(b"spoilt" * 5000)
+        os.utime(pack, ns=(before.st_atime_ns, before.st_mtime_ns))
+    check_right(run, simclock.start(scenario))
+    assert [recovery["resumed_from_ns"] >= 1e9 for recovery in run.summary["recoveries"]] == [True]
+
+
+def test_runs_from_a_saved_state_share_its_blocks_and_leave_it_as_it_was(simclock):
+    scenario = churners(simclock, 2, 8, 50, 200)
+    scenario["guests"]["idle"] = {"run": "sleep 4"}
+    scenario["events"] = [{"at": "2s..3s", "for": "100ms", "pause": "idle"}]
+    simclock("run", simclock.scenario_file(scenario), until="1s", save="warm", cores=2)
+    plain = simclock.start(scenario)
+    for cores in (1, 2):
+        run = simclock.start(scenario, cores=cores, **{"from": "warm"})
+        check_right(run, plain)
+        assert "time 0" not in run.said
+    study = simclock.run(scenario, vary="fault_seed=1..2", cores=1)
+    assert "share their first" in study.said
+    digests = [row["digest"] for row in csv.DictReader((study.dir / "runs.csv").open())]
+    assert digests == [simclock.run(scenario, set=f"fault_seed={seed}").digest for seed in (1, 2)]
