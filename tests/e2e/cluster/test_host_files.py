@@ -591,13 +591,12 @@ def test_a_hosts_workers_share_one_copy_of_a_mapped_file(simclock):
 
 
 def test_a_spoilt_file_enters_no_checkpoint(simclock):
-    """Its guests go on changing its end, and never read its start."""
-    scenario = {**owners("while sleep 0.1; do echo >>own; done"), "duration": FOR_EVER}
-    run = simclock.start(scenario, hosts=3, placement="spread", checkpoint_every="100ms")
-    spoil_live_file(run, in_place)
-    [recovery] = wait_for(lambda: run.summary["recoveries"], "a recovery")
-    # The pack is checked as it enters a checkpoint, and read again now and then.
-    assert "/pack-" in recovery["cause"] and "damaged" in recovery["cause"]
+    """Its guests go on changing its end, and never read its start. The only checkpoint is the saved state."""
+    scenario = owners("while sleep 0.1; do echo >>own; done", naps=0)
+    with simclock.held_at(3):
+        run = simclock.start(scenario, hosts=3, placement="spread", checkpoint_every="1h", until="4s", save="warm")
+        spoil_live_file(run, in_place)
+    assert "was damaged as it was written" in run.wait().summary["recoveries"][0]["cause"]
 
 
 @pytest.mark.parametrize("change", ["overwritten", "truncated"])

@@ -49,9 +49,10 @@ def test_what_is_written_once_takes_twice_its_size_on_two_hosts(simclock):
 
 def test_the_workers_of_a_host_share_their_blocks(simclock):
     with simclock.held_at(1) as gate:
-        run = run_to(simclock.start(churners(simclock, 4, 32, 100, 0), cores=4, placement="spread", **OFTEN), gate, 1)
-        assert sum(len(children_of(host["pid"])) for host in run.hosts) > 1
-        assert 7 * MIB < bytes_in(live_packs(run.dir)) < 9 * MIB * sum(host["guests"] > 0 for host in run.hosts)
+        run = simclock.start(churners(simclock, 4, 32, 100, 0), cores=4, placement="spread", **OFTEN)
+        [host] = until(run, lambda line: line["checkpoint_ns"] == gate.nanoseconds).hosts
+        assert len(children_of(host["pid"])) > 1
+        assert 8 * MIB <= bytes_in(live_packs(run.dir)) < 9 * MIB
     run.wait()
 
 
@@ -111,7 +112,7 @@ def test_runs_from_a_saved_state_share_its_blocks_and_leave_it_as_it_was(simcloc
         run = simclock.start(scenario, cores=cores, **{"from": "warm"})
         check_right(run, plain)
         assert "time 0" not in run.said
-    study = simclock.run(scenario, vary="fault_seed=1..2", cores=1)
+    study = simclock.run(scenario, vary="fault_seed=1..2", cores=4096)
     assert "share their first" in study.said
-    digests = [row["digest"] for row in csv.DictReader((study.dir / "runs.csv").open())]
-    assert digests == [simclock.run(scenario, set=f"fault_seed={seed}").digest for seed in (1, 2)]
+    digests = {row["digest"] for row in csv.DictReader((study.dir / "runs.csv").open())}
+    assert digests == {plain.digest}  # The pause leaves no trace.
