@@ -79,9 +79,10 @@ struct WorkerSummary {
 
 // The tree through which hosts hear of the clocks that they are not told directly.
 struct ClockTree {
-  Duration least_lookahead = kForever;  // Neighbours that are at least this far apart write only to pass packets.
+  Duration least_lookahead = kForever;  // Neighbours that are at least this far apart write only to pass many packets.
   uint32_t children = 2;
-  SIMCLOCK_FIELDS(least_lookahead, children)
+  bool gains_the_window = false;  // No shared port passes packets to another host.
+  SIMCLOCK_FIELDS(least_lookahead, children, gains_the_window)
 };
 
 // Who runs what. Any plan gives the same result, and a checkpoint can be restored under any plan.

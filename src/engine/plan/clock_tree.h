@@ -5,7 +5,14 @@
 
 namespace simclock::engine {
 
-// Which neighbours should leave their clocks to the host tree, and how wide that should be.
-ClockTree choose_clock_tree(const GuestPlacement& guests, const Lookaheads& lookaheads, Duration window);
+struct TreeChoice {
+  ClockTree tree;
+  double slowdown = 0;  // That messages add, beyond one flight for each lookahead.
+};
+
+// Leaves to the tree the pairs of hosts whose clocks are cheaper to pass that way than directly, if there are any. With
+// copies of ports, that is all pairs or none.
+TreeChoice choose_clock_tree(const GuestPlacement& guests, const Lookaheads& lookaheads, Duration window,
+                             bool has_copies);
 
 }  // namespace simclock::engine

@@ -16,7 +16,6 @@ namespace {
 // Another placement is tried in full only if it promises this much more than the best so far has turned out to give.
 constexpr double kWorthTrying = 0.9;
 constexpr double kWorthMoreWorkers = 0.5;
-// With them every host writes to every other, which the forecast leaves out.
 constexpr double kWorthCopies = 0.9;
 
 struct Cuts {
@@ -45,6 +44,10 @@ Cuts cut_network(const PlanBasis& basis, Duration first_cut) {
     }
   }
   return cuts;
+}
+
+TreeChoice tree_for(const Cuts& cuts, const scenario::Scenario& scenario) {
+  return choose_clock_tree(cuts.guests, cuts.lookahead, scenario.window, !cuts.copiers.empty());
 }
 
 Cuts with_copies_of_shared_ports(const PlanBasis& basis) {
@@ -77,7 +80,10 @@ Cuts cut_network(const PlanBasis& basis) {
     }
   }
   if (basis.guests.shares.front().has_far_peers) {
-    if (Cuts copied = with_copies_of_shared_ports(basis); copied.slowdown < cuts.slowdown * kWorthCopies) {
+    const auto with_messages = [&](const Cuts& each) {
+      return each.slowdown + tree_for(each, basis.scenario).slowdown;
+    };
+    if (Cuts copied = with_copies_of_shared_ports(basis); with_messages(copied) < with_messages(cuts) * kWorthCopies) {
       return copied;
     }
   }
@@ -167,7 +173,7 @@ Plan Planner::plan(const PlanRequest& request) const {
     }
   }
   Plan plan = summary_of(cuts);
-  plan.tree = cuts.copiers.empty() ? choose_clock_tree(cuts.guests, cuts.lookahead, scenario.window) : ClockTree{};
+  plan.tree = tree_for(cuts, scenario).tree;
   plan.hop_seconds = traffic.hop_seconds();
   std::vector<Territory> territories = find_territories(scenario, order, cuts.ports, plan.workers.size());
   for (const WorkerId copier : cuts.copiers) {

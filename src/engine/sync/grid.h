@@ -24,6 +24,7 @@ class Grid {
  public:
   explicit Grid(Duration window) : window_(window) {}
 
+  [[nodiscard]] Duration window() const { return window_; }
   [[nodiscard]] bool has_window() const { return window_ > 0ns; }
 
   // The first point at or after `instant`.

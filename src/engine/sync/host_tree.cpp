@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "engine/sync/grid.h"
-
 namespace simclock::engine {
 namespace {
 
@@ -30,11 +28,14 @@ std::set<uint32_t> HostTree::branches_of(const Plan& plan, uint32_t host) {
   return branches;
 }
 
-HostTree::HostTree(Exchange& exchange, const Plan& plan, uint32_t host, Duration of_news)
+HostTree::HostTree(Exchange& exchange, const Plan& plan, uint32_t host, const Lookaheads& lookaheads, Grid grid)
     : exchange_(exchange),
       shape_(plan, host),
-      between_marks_(std::clamp(plan.tree.least_lookahead / 2, 1ns, std::min(kMostBetweenMarks, of_news))),
-      worth_skipping_(std::min(plan.lookahead_between_hosts, kMostBetweenMarks) * kRoundsWorthSkipping) {
+      grid_(plan.tree.gains_the_window ? grid : Grid(0ns)),
+      between_marks_(
+          std::clamp(plan.tree.least_lookahead / 2, 1ns, std::min(kMostBetweenMarks, lookaheads.of_news.least()))),
+      worth_skipping_(std::min(plan.lookahead_between_hosts + grid_.window(), kMostBetweenMarks) *
+                      kRoundsWorthSkipping) {
   for (const WorkerId worker : exchange.watched_workers()) {
     const uint32_t other = plan.workers[worker].host;
     if (const auto towards = shape_.branch_towards(other)) {
@@ -57,7 +58,9 @@ WorkerState HostTree::state_for(uint32_t branch, WorkerState own) const {
 
 bool HostTree::is_due(uint32_t branch, const WorkerState& state, Instant sent_until) const {
   const WorkerState& told = branches_.at(branch).told;
-  if (last_mark(state.clock, between_marks_) > last_mark(told.clock, between_marks_)) {
+  if (last_mark(grid_.point_from(state.clock), between_marks_) >
+          last_mark(grid_.point_from(told.clock), between_marks_) ||
+      interval_start(state.clock) > interval_start(told.clock)) {
     return true;
   }
   if (state.outlook.next_event - state.clock <= worth_skipping_) {

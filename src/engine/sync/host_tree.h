@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "engine/sync/exchange.h"
+#include "engine/sync/grid.h"
 #include "engine/sync/tree_shape.h"
 
 namespace simclock::engine {
@@ -35,8 +36,7 @@ class HostTree {
   // The hosts next to `host` in the tree.
   static std::set<uint32_t> branches_of(const Plan& plan, uint32_t host);
 
-  // `of_news` is the lookahead between workers that no route joins.
-  HostTree(Exchange& exchange, const Plan& plan, uint32_t host, Duration of_news);
+  HostTree(Exchange& exchange, const Plan& plan, uint32_t host, const Lookaheads& lookaheads, Grid grid);
 
   [[nodiscard]] const TreeShape& shape() const { return shape_; }
   [[nodiscard]] bool is_branch(uint32_t host) const { return branches_.contains(host); }
@@ -63,6 +63,7 @@ class HostTree {
 
   Exchange& exchange_;
   TreeShape shape_;
+  Grid grid_;  // Up to whose next point a clock vouches for all that leaves its host.
   Duration between_marks_;
   Duration worth_skipping_;
   std::map<uint32_t, Branch> branches_;

@@ -37,6 +37,14 @@ uint64_t fingerprint_of_packet(ByteView packet) {
   return long_hash64(packet.subspan(kMarkOffset + 1)) + mix64(hash64(packet.first(kMarkOffset)));
 }
 
+void for_each_with_way(ByteView row, const std::function<void(ByteView, Way)>& visit) {
+  while (!row.empty()) {
+    const ByteView packet = row.subspan(sizeof(Way), network::first_transit_size(row.subspan(sizeof(Way))));
+    visit(packet, load<Way>(row.data()));
+    row = row.subspan(sizeof(Way) + packet.size());
+  }
+}
+
 KeptTraffic::KeptTraffic(CheckpointNumber first, std::function<uint64_t()> most_bytes)
     : ask_for_limit_(std::move(most_bytes)), committed_(first), whole_from_(first) {}
 
@@ -61,18 +69,19 @@ KeptTraffic::Stretch* KeptTraffic::room_for(ByteView packet, uint64_t bytes) {
   return &stretch;
 }
 
-void KeptTraffic::note_sent(ByteView packet) {
-  Stretch* stretch = room_for(packet, packet.size());
+void KeptTraffic::note_sent(ByteView packet, Way way) {
+  Stretch* stretch = room_for(packet, sizeof way + packet.size());
   if (stretch == nullptr) {
     return;
   }
-  if (stretch->sent.empty() || stretch->sent.back().size() + packet.size() > kBlockBytes) {
+  if (stretch->sent.empty() || stretch->sent.back().size() + sizeof way + packet.size() > kBlockBytes) {
     if (spare_blocks_.empty()) {
       spare_blocks_.push_back(fresh_block(!stretch->sent.empty()));
     }
     stretch->sent.emplace_back(std::move(spare_blocks_.back())).clear();
     spare_blocks_.pop_back();
   }
+  append(stretch->sent.back(), bytes_of(way));
   append(stretch->sent.back(), packet);
 }
 
@@ -105,12 +114,10 @@ void KeptTraffic::give_up() {
   spare_blocks_.clear();
 }
 
-void KeptTraffic::for_each_sent(CheckpointNumber since, const std::function<void(ByteView)>& visit) const {
+void KeptTraffic::for_each_sent(CheckpointNumber since, const std::function<void(ByteView, Way)>& visit) const {
   for (auto stretch = stretches_.lower_bound(since); stretch != stretches_.end(); ++stretch) {
-    for (ByteView rest : stretch->second.sent) {
-      for (; !rest.empty(); rest = rest.subspan(network::first_transit_size(rest))) {
-        visit(rest.first(network::first_transit_size(rest)));
-      }
+    for (const ByteView block : stretch->second.sent) {
+      for_each_with_way(block, visit);
     }
   }
 }

@@ -1,46 +1,17 @@
-// A message is a Header, a WorkerState for each of the sender's workers if it is a neighbour, packets, ghosts, a
-// Receipt if it ends a feed, Bookings, Waybills, SightingItems and NewsItems. Packets that would make it long go ahead,
-// with only a Header.
-
 #include "engine/sync/relay.h"
 
 #include <algorithm>
 #include <map>
 #include <stdexcept>
 
+#include "base/error.h"
 #include "base/serialize.h"
+#include "engine/sync/relay_message.h"
 
 namespace simclock::engine {
 namespace {
 
-struct Header {
-  Instant idle_until;
-  uint32_t heeds_skips;
-  uint32_t has_only_packets;
-  WorkerState side;  // For a branch of the host tree.
-  MessageSerial serial;
-  uint64_t packet_bytes;
-  uint64_t ghost_bytes;
-  uint64_t receipt_bytes;
-  uint64_t bookings;
-  uint64_t waybills;
-  uint64_t sightings;
-};
-
-struct SightingItem {
-  events::Topic topic;
-  uint32_t origin;
-  events::Sighting sighting;
-};
-
-// News is passed on for third parties too, so that it is never overtaken by an idle_until that came by another way.
-struct NewsItem {
-  uint64_t worker;
-  News news;
-};
-
 constexpr size_t kGhostsWorthACall = 200;
-constexpr size_t kBytesOfGhosts = Relay::kBytesOfALoad / 2;
 
 // A message this often is a small load on a host, and whatever is held back is lookahead lost.
 constexpr Duration kStrideThatCostsLittle = 500us;
@@ -49,20 +20,6 @@ constexpr Duration kStrideThatCostsLittle = 500us;
 Duration stride_for(Duration lookahead, bool are_all_waiting) {
   return std::max(std::min(lookahead / (are_all_waiting ? 3 : 2), std::max(lookahead / 4, kStrideThatCostsLittle)),
                   1ns);
-}
-
-// A sign's rank counts back from kNever, and a pick's on from the start.
-Instant instant_of(const events::Sighting& sighting) {
-  return std::min(sighting.instant_of_sign(), at_ns(sighting.rank));
-}
-
-ByteView take(ByteView& message, size_t size) {
-  if (size > message.size()) {
-    throw std::runtime_error("a message from another host is cut short");
-  }
-  const ByteView taken = message.first(size);
-  message = message.subspan(size);
-  return taken;
 }
 
 }  // namespace
@@ -74,8 +31,10 @@ Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Plan
       grid_(grid),
       while_stuck_(std::move(while_stuck)),
       wall_clock_(std::move(wall_clock)),
-      host_tree_(exchange, plan, own_host, layout.lookahead.of_news.least()),
+      host_tree_(exchange, plan, own_host, layout.lookahead, grid),
       peer_by_worker_(plan.workers.size()),
+      branch_by_worker_(plan.workers.size(), Way::kNoPeer),
+      do_ghosts_ride_the_tree_(plan.tree.least_lookahead != kForever),
       local_(exchange.local_workers().size()),
       own_host_(own_host),
       own_news_heard_(local_.size()),
@@ -118,8 +77,19 @@ Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Plan
       peers_[index_of(*branch)].beyond.push_back(index);
     }
   }
+  for (WorkerId worker = 0; worker < plan.workers.size() && plan.tree.least_lookahead != kForever; ++worker) {
+    if (const auto branch = host_tree_.shape().branch_towards(plan.workers[worker].host)) {
+      branch_by_worker_[worker] = index_of(*branch);
+    }
+  }
   for (const WorkerId copier : layout.copies.copiers) {
     own_copier_ = plan.workers[copier].host == own_host ? copier : own_copier_;
+  }
+  for (size_t index = 0; own_copier_ != kNoWorker && index < peers_.size(); ++index) {
+    ensure(!do_ghosts_ride_the_tree_ || peers_[index].branch, "a clock could overtake ghosts in the host tree");
+    if (!do_ghosts_ride_the_tree_ || host_tree_.is_branch(peers_[index].host)) {
+      takers_of_ghosts_.push_back(index);
+    }
   }
   if (exchange.hears_all_directly() && !grid.has_window()) {
     promises_.emplace(exchange, layout.lookahead);
@@ -133,23 +103,8 @@ size_t Relay::index_of(uint32_t host) const {
   return std::ranges::lower_bound(peers_, host, {}, &Peer::host) - peers_.begin();
 }
 
-template <class Visit>
-void Relay::for_each_receiver(ByteView packet, Visit visit) const {
-  const auto header = load<network::Transit>(packet.data());
-  const WorkerId taker = layout_.worker_for(header);
-  if (!layout_.is_copied(header.port)) {
-    return visit(peer_by_worker_[taker], taker, packet);
-  }
-  const network::Ghost ghost = network::ghost_of(packet);
-  for (const WorkerId copier : layout_.copies.copiers) {
-    if (copier != own_copier_) {
-      visit(peer_by_worker_[copier], copier, copier == taker ? packet : ghost.with_bytes());
-    }
-  }
-}
-
 size_t Relay::preamble_size(const Peer& peer) const {
-  return sizeof(Header) + (peer.workers.empty() ? 0 : local_.size() * sizeof(WorkerState));
+  return sizeof(RelayHeader) + (peer.workers.empty() ? 0 : local_.size() * sizeof(WorkerState));
 }
 
 Relay::Snapshot Relay::follow_workers(const Send& send) {
@@ -241,61 +196,6 @@ Relay::Snapshot Relay::take_snapshot() {
   return now;
 }
 
-void Relay::collect_packets(const Send& send) {
-  exchange_.receive(exchange_.relay(), [&](ByteView packet) {
-    kept_.note_sent(packet);
-    if (const auto header = load<network::Transit>(packet.data()); promises_ && !header.is_ghost()) {
-      promises_->note_sent(layout_.worker_for(header), header.at - layout_.ports[header.port].offset);
-    }
-    for_each_receiver(packet, [&](size_t peer, WorkerId to, ByteView its_part) {
-      if (!stand_in_ || !is_repeat(*stand_in_, peer, to, its_part)) {
-        add_packet(peers_[peer], its_part, send);
-      }
-    });
-  });
-}
-
-void Relay::add_packet(Peer& peer, ByteView packet, const Send& send) {
-  if (!load<network::Transit>(packet.data()).is_ghost()) {
-    append(peer.message, packet);
-  } else {
-    if (peer.ghosts.empty() || peer.ghosts.back().size() >= kBytesOfGhosts) {
-      peer.ghosts.emplace_back();
-      peer.packer = {};
-    }
-    peer.packer.add(network::ghost_of(packet), peer.ghosts.back());
-  }
-  if (send && !is_behind_all_) {
-    send_ahead_if_long(peer, send);
-  }
-}
-
-void Relay::send_ahead_if_long(Peer& peer, const Send& send) {
-  for (; peer.ghosts.size() > 1; peer.ghosts.erase(peer.ghosts.begin())) {
-    Bytes& load = peer.ghosts.front();
-    const Header header{.has_only_packets = 1, .ghost_bytes = load.size()};
-    load.insert(load.begin(), bytes_of(header).begin(), bytes_of(header).end());
-    send(peer.host, load);
-    peer.is_owed_a_serial = true;
-  }
-  const MutableByteView all = peer.message;
-  const size_t first = preamble_size(peer);
-  if (all.size() - first < kBytesOfALoad) {
-    return;
-  }
-  for (size_t from = first, until = from; from < all.size(); from = until) {
-    while (until < std::min(all.size(), from + kBytesOfALoad)) {
-      until += network::first_transit_size(all.subspan(until));
-    }
-    // Its header takes the place of bytes that have been sent.
-    const Header header{.has_only_packets = 1, .packet_bytes = until - from};
-    std::memcpy(&all[from - sizeof header], &header, sizeof header);
-    send(peer.host, all.first(until).subspan(from - sizeof header));
-  }
-  peer.message.resize(first);
-  peer.is_owed_a_serial = true;
-}
-
 Instant Relay::promise_to(const Peer& peer, const Snapshot& now) const {
   Instant promise = kNever;
   for (LocalIndex local = 0; local < local_.size(); ++local) {
@@ -317,7 +217,7 @@ bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
       host_tree_.is_due(peer.host, host_tree_.state_for(peer.host, {now.clock, now.outlook}), sent_until)) {
     return true;
   }
-  if (peer.workers.empty() || (peer.branch && !stand_in_ && !has_freight(peer))) {
+  if (peer.workers.empty() || (peer.branch && !stand_in_)) {
     return false;
   }
   // Near peers set the pace, so they hear more often.
@@ -359,11 +259,11 @@ void Relay::tell_beyond(const Peer& branch, const Snapshot& now, const Send& sen
 void Relay::tell(Peer& peer, const Snapshot& now, const Send& send, std::span<const Booking> bookings,
                  ByteView receipt) {
   send_ahead_if_long(peer, send);
-  Header header{.idle_until = now.idle_until,
-                .heeds_skips = stand_in_ ? 0U : 1U,
-                .packet_bytes = peer.message.size() - preamble_size(peer),
-                .receipt_bytes = receipt.size(),
-                .bookings = bookings.size()};
+  RelayHeader header{.idle_until = now.idle_until,
+                     .heeds_skips = stand_in_ ? 0U : 1U,
+                     .packet_bytes = peer.message.size() - preamble_size(peer),
+                     .receipt_bytes = receipt.size(),
+                     .bookings = bookings.size()};
   for (const Bytes& load : std::exchange(peer.ghosts, {})) {
     header.ghost_bytes = load.size();
     append(peer.message, load);
@@ -400,60 +300,27 @@ void Relay::tell(Peer& peer, const Snapshot& now, const Send& send, std::span<co
   peer.promise = promise_to(peer, now);
   peer.interval = interval_start(now.clock);
   peer.outlook = now.outlook;
+  peer.bytes_offered = 0;
   peer.is_owed_a_serial = stand_in_.has_value();
-}
-
-void Relay::feed(uint32_t host, network::CheckpointNumber since, const Send& send, const Send& send_to_stand_in) {
-  const size_t index = index_of(host);
-  Peer& peer = peers_[index];
-  const Snapshot now = follow_workers(send);
-  if (promises_) {
-    tell_all(now, send);
-  } else {
-    tell_beyond(peer, now, send);
-    tell(peer, now, send);
-  }
-  Receipt receipt{.packets = kept_.received(index, since)};
-  std::ranges::transform(peer.states, std::back_inserter(receipt.clocks), &WorkerState::clock);
-  if (peer.workers.empty()) {
-    receipt.clocks = {peer.side.clock};
-  }
-  kept_.for_each_sent(since, [&](ByteView packet) {
-    for_each_receiver(packet, [&](size_t receiver, WorkerId, ByteView its_part) {
-      if (receiver == index) {
-        add_packet(peer, its_part, send_to_stand_in);
-      }
-    });
-  });
-  std::ranges::fill(peer.news, News{});
-  peer.sightings.clear();
-  peer.news_version = 0;
-  if (host_tree_.is_branch(host)) {
-    host_tree_.repeat_waybills(host);
-  }
-  peer.heeds_skips = false;
-  tell(peer, now, send_to_stand_in, promises_ ? promises_->all_bookings() : std::vector<Booking>{},
-       as_view(encode(receipt)));
-  peer.message.shrink_to_fit();
-  peer.is_owed_a_serial = true;  // If the old host goes on, it gets the waybill of a message that it did not.
 }
 
 void Relay::hear(uint32_t host, ByteView message) {
   const size_t index = index_of(host);
   Peer& peer = peers_[index];
-  const auto header = load<Header>(take(message, sizeof(Header)).data());
-  const ByteView states = take(message, header.has_only_packets != 0 ? 0 : peer.workers.size() * sizeof(WorkerState));
-  const ByteView packets = take(message, header.packet_bytes);
-  pass_on(index, packets, take(message, header.ghost_bytes));
+  const auto header = load<RelayHeader>(take_bytes(message, sizeof(RelayHeader)).data());
+  const ByteView states =
+      take_bytes(message, header.has_only_packets != 0 ? 0 : peer.workers.size() * sizeof(WorkerState));
+  const ByteView packets = take_bytes(message, header.packet_bytes);
+  pass_on(index, packets, take_bytes(message, header.ghost_bytes));
   if (header.has_only_packets != 0) {
     return;
   }
-  const ByteView encoded_receipt = take(message, header.receipt_bytes);
+  const ByteView encoded_receipt = take_bytes(message, header.receipt_bytes);
   peer.heard = std::max(peer.heard, header.serial);
-  for (ByteView rest = take(message, header.bookings * sizeof(Booking)); promises_ && !rest.empty();) {
-    promises_->hear(load<Booking>(take(rest, sizeof(Booking)).data()));
+  for (ByteView rest = take_bytes(message, header.bookings * sizeof(Booking)); promises_ && !rest.empty();) {
+    promises_->hear(load<Booking>(take_bytes(rest, sizeof(Booking)).data()));
   }
-  hear_waybills(take(message, header.waybills * sizeof(Waybill)));
+  hear_waybills(take_bytes(message, header.waybills * sizeof(Waybill)));
   hear_news(message, header.sightings);
   hear_states(peer, states);
   Instant least_clock = kNever;
@@ -475,6 +342,7 @@ void Relay::hear(uint32_t host, ByteView message) {
     receipt.clocks.resize(local_.size(), Instant(receipt.clocks.at(0)));
     stand_in_->note_feed(index, std::move(receipt), least_clock);
     skips_alone_until_ = stand_in_->outlook_of_others(restored_at_).next_event;
+    forward_what_was_fed();
     std::ranges::for_each(peers_, std::bind_front(&Relay::show, this));
   } else {
     show(peer);
@@ -504,7 +372,7 @@ void Relay::hear_states(Peer& peer, ByteView told) {
 // What a host hears of its own workers, they have posted already; or, if they are replayed, they must post it again.
 void Relay::hear_news(ByteView items, uint64_t sightings) {
   for (; sightings > 0; --sightings) {
-    const auto item = load<SightingItem>(take(items, sizeof(SightingItem)).data());
+    const auto item = load<SightingItem>(take_bytes(items, sizeof(SightingItem)).data());
     if (item.topic >= SightingBoard::kMaxTopics) {
       continue;
     }
@@ -517,7 +385,7 @@ void Relay::hear_news(ByteView items, uint64_t sightings) {
     }
   }
   while (!items.empty()) {
-    const auto item = load<NewsItem>(take(items, sizeof(NewsItem)).data());
+    const auto item = load<NewsItem>(take_bytes(items, sizeof(NewsItem)).data());
     if (item.worker >= exchange_.worker_count()) {
       continue;
     }
@@ -532,7 +400,7 @@ void Relay::hear_news(ByteView items, uint64_t sightings) {
 
 void Relay::hear_waybills(ByteView waybills) {
   while (!waybills.empty()) {
-    const auto waybill = load<Waybill>(take(waybills, sizeof(Waybill)).data());
+    const auto waybill = load<Waybill>(take_bytes(waybills, sizeof(Waybill)).data());
     if (waybill.to == own_host_) {
       MessageSerial& announced = peers_.at(index_of(waybill.from)).announced;
       announced = std::max(announced, waybill.message);
@@ -555,13 +423,24 @@ void Relay::show(Peer& peer) {
   }
 }
 
+// Packets from beyond a branch come by two ways, and a clock must have come by both.
+Instant Relay::clock_to_show(const Peer& peer, size_t at) const {
+  const Instant told = peer.states[at].clock;
+  if (!peer.branch) {
+    return told;
+  }
+  const Instant side = peers_[index_of(*peer.branch)].side.clock;
+  if (*peer.branch == peer.host) {
+    return std::max(told, side);
+  }
+  return std::max(exchange_.board(peer.workers[at]).clock.load(),
+                  peer.heard >= peer.announced ? side : std::min(told, side));
+}
+
 void Relay::show_workers(Peer& peer) {
   for (size_t at = 0; at < peer.workers.size(); ++at) {
-    WorkerState& state = peer.states[at];
-    if (peer.branch) {
-      const WorkerState& side = peers_[index_of(*peer.branch)].side;
-      state = {peer.heard >= peer.announced ? std::max(state.clock, side.clock) : state.clock, side.outlook};
-    }
+    const WorkerState state{clock_to_show(peer, at),
+                            peer.branch ? peers_[index_of(*peer.branch)].side.outlook : peer.states[at].outlook};
     exchange_.board(peer.workers[at]).set_outlook(outlook_to_show(state));
     if (!promises_) {
       exchange_.publish_clock(peer.workers[at], state.clock);
@@ -583,101 +462,6 @@ Outlook Relay::outlook_to_show(const WorkerState& state) {
 void Relay::note_sent_until(const Outlook& outlook) {
   if (outlook.sent_until != kNever) {
     remote_sent_until_ = std::max(remote_sent_until_, outlook.sent_until);
-  }
-}
-
-void Relay::pass_on(size_t peer, ByteView packets, ByteView ghosts) {
-  while (!packets.empty()) {
-    ByteView rest = packets;
-    take_in(peer, take(packets, network::first_transit_size(take(rest, sizeof(network::Transit)))));
-  }
-  network::GhostPacker::unpack(ghosts, [&](const network::Ghost& ghost) { take_in(peer, ghost.with_bytes()); });
-}
-
-void Relay::take_in(size_t peer, ByteView packet) {
-  const auto header = load<network::Transit>(packet.data());
-  const bool is_sound = header.port < layout_.ports.size() && header.destination < layout_.order.guests.size() &&
-                        header.size <= kLargestMtu && !header.holds_bytes();
-  const WorkerId worker = !is_sound           ? kNoWorker
-                          : header.is_ghost() ? (layout_.is_copied(header.port) ? own_copier_ : kNoWorker)
-                                              : layout_.worker_for(header);
-  if (worker == kNoWorker || exchange_.local_index_of(worker) == exchange_.relay()) {
-    throw std::runtime_error("another host sent a packet that does not belong here");
-  }
-  kept_.note_received(peer, packet);
-  ghosts_unseen_ = header.is_ghost() ? ghosts_unseen_ + 1 : 0;
-  exchange_.send(exchange_.relay(), exchange_.local_index_of(worker), packet, [&] {
-    while_stuck_();
-    if (std::ranges::all_of(peers_, [](const Peer& each) {
-          return each.message.size() + each.ghosts.size() * kBytesOfGhosts < kLongestBacklog;
-        })) {
-      collect_packets({});
-    }
-  });
-}
-
-bool Relay::is_repeat(StandIn& stand_in, size_t peer, WorkerId to, ByteView packet) const {
-  if (stand_in.is_repeat(peer, fingerprint_of_packet(packet))) {
-    return true;
-  }
-  const auto header = load<network::Transit>(packet.data());
-  const WorkerId from = layout_.ports[header.came_from].worker;
-  const Instant heard = stand_in.clock_heard_by(peer, exchange_.local_index_of(from));
-  if (header.at - layout_.ports[header.port].offset < grid_.promise(heard, layout_.lookahead.between(from, to))) {
-    throw ReplayedDifferently("sent a packet that the lost ones had not");
-  }
-  return false;
-}
-
-bool Relay::has_repeated_news(const StandIn& stand_in) const {
-  bool has_all = true;
-  Instant first_unheard = kNever;
-  for (LocalIndex local = 0; local < local_.size(); ++local) {
-    const News posted = exchange_.board(exchange_.local_workers()[local]).news();
-    for (const auto time : {&News::settled, &News::failed}) {
-      has_all &= posted.*time <= own_news_heard_[local].*time;
-      first_unheard = std::min(first_unheard, posted.*time < own_news_heard_[local].*time ? posted.*time : kNever);
-    }
-  }
-  for (events::Topic topic = 0; topic < std::max<size_t>(exchange_.sightings().end(), heard_sightings_.size());
-       ++topic) {
-    const events::Sighting posted = exchange_.sightings().read(topic);
-    const events::Sighting heard =
-        topic < heard_sightings_.size() ? heard_sightings_[topic].sighting : events::Sighting{};
-    has_all &= heard <= posted;
-    first_unheard = std::min(first_unheard, heard < posted ? instant_of(posted) : kNever);
-  }
-  if (first_unheard < stand_in.news_heard_until()) {
-    throw ReplayedDifferently("told of an exit or a line that the lost ones had not");
-  }
-  return has_all;
-}
-
-void Relay::follow_replay(StandIn& stand_in, Instant clock) {
-  // A quiet worker leaves its clock behind, unless it is called.
-  for (LocalIndex local = 0; promises_ && !has_replayed_ && stand_in.is_near_others(clock) && local < local_.size();
-       ++local) {
-    exchange_.call(local);
-  }
-  owes_peers_its_clocks_ |= stand_in.has_caught_up_with_another(local_);
-  if (stand_in.is_behind_all(clock)) {
-    return;
-  }
-  if (std::exchange(is_behind_all_, false)) {
-    std::ranges::for_each(peers_, std::bind_front(&Relay::show, this));
-    exchange_.skip_idle_time(std::max(clock, exchange_.idle_until()));
-  }
-  const bool has_repeated_all = has_replayed_ || (stand_in.has_repeated_packets() && has_repeated_news(stand_in));
-  has_replayed_ = has_repeated_all && stand_in.is_as_far_as_heard();
-  if (!stand_in.is_past_the_loss(clock)) {
-    return;
-  }
-  if (!has_repeated_all) {
-    throw ReplayedDifferently("left out a packet, an exit or a line of the lost ones");
-  }
-  exchange_.raise_idle_until(remote_idle_until_);
-  if (has_replayed_) {
-    stand_in_.reset();
   }
 }
 

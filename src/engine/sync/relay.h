@@ -68,6 +68,7 @@ class Relay {
 
     std::optional<uint32_t> branch;  // The host through which its clocks come, if it leaves them to the tree.
     std::vector<size_t> beyond;      // Of a branch: the peers whose clocks come through it.
+    size_t bytes_offered = 0;        // To a branch, for those, since it was last told.
     bool is_owed_a_serial = false;
 
     // As last heard; but no clock goes back when a host is replayed.
@@ -95,15 +96,9 @@ class Relay {
 
   [[nodiscard]] size_t preamble_size(const Peer& peer) const;
   [[nodiscard]] size_t index_of(uint32_t host) const;
-  // Calls visit(index of a peer, its worker, the packet or its ghost) for each peer that must have one of those.
-  template <class Visit>
-  void for_each_receiver(ByteView packet, Visit visit) const;
   Snapshot take_snapshot();
-  // With an empty `send`, these three hold all packets back.
+  // With an empty `send`, it holds all packets back.
   Snapshot follow_workers(const Send& send);
-  void collect_packets(const Send& send);
-  void add_packet(Peer& peer, ByteView packet, const Send& send);
-  void send_ahead_if_long(Peer& peer, const Send& send);
   [[nodiscard]] Instant promise_to(const Peer& peer, const Snapshot& now) const;
   [[nodiscard]] bool has_freight(const Peer& peer) const;
   [[nodiscard]] bool is_due(const Peer& peer, const Snapshot& now) const;
@@ -121,14 +116,29 @@ class Relay {
   // Lets this host's workers see the peer's.
   void show(Peer& peer);
   void show_promises();
+  [[nodiscard]] Instant clock_to_show(const Peer& peer, size_t at) const;
   void show_workers(Peer& peer);
   Outlook outlook_to_show(const WorkerState& state);
   void note_sent_until(const Outlook& outlook);
+
+  // For packets and ghosts. With an empty `send`, they are held back.
+  // Calls visit(peer, the packet or its ghost) for each that is given one of those.
+  template <class Visit>
+  void for_each_receiver(ByteView packet, Way way, Visit visit) const;
+  Way choose_way(WorkerId to, ByteView packet);
+  void collect_packets(const Send& send);
+  void dispatch(ByteView packet, Way way, const Send& send);
+  void repeat_packets(size_t peer, network::CheckpointNumber since, const Send& send);
+  void add_packet(Peer& peer, ByteView packet, const Send& send);
+  void send_ahead_if_long(Peer& peer, const Send& send);
   void pass_on(size_t peer, ByteView packets, ByteView ghosts);
   void take_in(size_t peer, ByteView packet);
+  void forward(ByteView packet, Way way);
+  void forward_what_was_fed();
+  void hand_to(WorkerId worker, ByteView packet);
 
   // For workers that stand in for lost ones.
-  bool is_repeat(StandIn& stand_in, size_t peer, WorkerId to, ByteView packet) const;
+  void check_is_unheard_of(const StandIn& stand_in, size_t peer, ByteView packet) const;
   [[nodiscard]] bool has_repeated_news(const StandIn& stand_in) const;
   void follow_replay(StandIn& stand_in, Instant clock);
 
@@ -141,9 +151,12 @@ class Relay {
   HostTree host_tree_;
   std::optional<PromiseBook> promises_;  // If so, all peers are told the same, at the same time.
   std::vector<Peer> peers_;
-  std::vector<uint32_t> peer_by_worker_;
+  std::vector<uint16_t> peer_by_worker_;
+  std::vector<uint16_t> branch_by_worker_;  // The peer that is next on the tree's way to it, if packets ride that.
+  bool do_ghosts_ride_the_tree_;
+  std::vector<size_t> takers_of_ghosts_;
   WorkerId own_copier_ = kNoWorker;
-  size_t ghosts_unseen_ = 0;  // Since it last had a reason to wake.
+  size_t ghosts_unseen_ = 0;  // Since it was last called for them.
   Duration least_lookahead_ = kForever;
   std::vector<WorkerState> local_;
   Instant remote_sent_until_ = kNotStarted;
@@ -157,6 +170,7 @@ class Relay {
   KeptTraffic kept_;
   Instant restored_at_;
   std::optional<StandIn> stand_in_;
+  Bytes unforwarded_;  // Until it is fed. Each packet follows its Way.
   bool is_behind_all_ = false;
   bool has_replayed_ = false;
   bool owes_peers_its_clocks_ = false;

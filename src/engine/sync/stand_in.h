@@ -58,6 +58,10 @@ class StandIn {
 
   [[nodiscard]] Instant clock_heard_by(size_t peer, size_t worker) const { return clocks_heard_[peer].at(worker); }
   // Whether that peer has the packet already.
+  [[nodiscard]] bool is_owed(size_t peer, uint64_t fingerprint) const {
+    return owed_.contains(key_of(peer, fingerprint));
+  }
+  // Likewise, and ticks it off.
   bool is_repeat(size_t peer, uint64_t fingerprint) { return owed_.erase(key_of(peer, fingerprint)) > 0; }
   [[nodiscard]] bool has_repeated_packets() const { return owed_.empty(); }
   // Returns whether, since the last call, they have come as far as another peer had heard.

@@ -141,7 +141,9 @@ TEST_P(AnyPlan, GivesTheSameResultIfHostsAreReplayed) {
 
 TEST_P(AnyPlan, GivesTheSameResultIfClocksGoThroughTheTree) {
   Plan plan = plan_for(scenario_, 5, 1 + GetParam() % 2);
-  plan.tree = {plan.lookahead_between_hosts * (GetParam() % 3 == 0 ? 4 : 1), GetParam() % 5 == 0 ? 4U : 2U};
+  const bool has_copies = !decode<PlanLayout>(plan.details).copies.copiers.empty();
+  plan.tree = {plan.lookahead_between_hosts * (GetParam() % 3 == 0 && !has_copies ? 4 : 1),
+               GetParam() % 5 == 0 ? 4U : 2U};
   const Instant lost_at = kStart + 100ms + 43ms * (GetParam() % 7);
   EXPECT_EQ(with_every_host_replayed(scenario_, plan, folder_, lost_at), alone_);
 }
@@ -308,6 +310,12 @@ class CopiedPorts : public ::testing::TestWithParam<uint64_t> {
 
 TEST_P(CopiedPorts, GiveTheSameResultIfHostsAreReplayed) {
   EXPECT_EQ(with_every_host_replayed(scenario_, plan_on(4), folder_, kStart + 100ms + 31ms * (GetParam() % 7)), alone_);
+}
+
+TEST_P(CopiedPorts, GiveTheSameResultIfGhostsRideTheTree) {
+  Plan plan = plan_on(6);
+  plan.tree = {plan.lookahead_between_hosts, GetParam() % 3 == 0 ? 5U : 2U, true};
+  EXPECT_EQ(with_every_host_replayed(scenario_, plan, folder_, kStart + 100ms + 31ms * (GetParam() % 7)), alone_);
 }
 
 TEST_P(CopiedPorts, RestoreAnyPlansCheckpoint) {

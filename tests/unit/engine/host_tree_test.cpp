@@ -86,12 +86,13 @@ class Relays : public ::testing::Test {
       links_[{from, to}].emplace_back(message.begin(), message.end());
     };
   }
-  void send_packet_from_1_to_2(size_t times = 1) {
+  void send_packet_from_1_to_2(size_t times = 1, Duration later = 0ns) {
     const auto port_of = [&](WorkerId worker) -> network::PortId {
       return std::ranges::find(layout_.ports, worker, &PortPlace::worker) - layout_.ports.begin();
     };
-    const network::Transit packet{.at = kStart + 1s, .port = port_of(2), .came_from = port_of(1)};
     for (; times > 0; --times) {
+      const network::Transit packet{
+          .at = kStart + 1s + later + 1ns * times, .port = port_of(2), .came_from = port_of(1)};
       hosts_.at(1).exchange.send(0, 1, bytes_of(packet), [] {});
     }
   }
@@ -184,6 +185,9 @@ TEST_F(Relays, SendABacklogAndAFeedInShortMessages) {
   EXPECT_EQ(take_packets_at_2(), kPackets);
 }
 
+// More than ride the tree.
+constexpr size_t kManyPackets = 200;
+
 class Waybills : public Relays {
  protected:
   Waybills() : Relays(true) {}
@@ -195,8 +199,39 @@ TEST_F(Waybills, AreNotNeededWhereNoPacketGoes) {
   EXPECT_EQ(clock_of_1_at_2(), kStart + 3ms);
 }
 
+TEST_F(Waybills, AreNotNeededForAFewPacketsWhichRideTheTree) {
+  send_packet_from_1_to_2(3);
+  reach(1, kStart + 3ms);
+  deliver_through_the_root();
+  EXPECT_EQ(clock_of_1_at_2(), kStart + 3ms);
+  EXPECT_EQ(take_packets_at_2(), 3);
+}
+
+TEST_F(Waybills, LetNoDirectClockOvertakeThoseThatRide) {
+  send_packet_from_1_to_2(kManyPackets);
+  reach(1, kStart + 3ms);
+  deliver(1, 2);
+  EXPECT_EQ(clock_of_1_at_2(), kNotStarted);
+  deliver_through_the_root();
+  EXPECT_EQ(clock_of_1_at_2(), kStart + 3ms);
+  EXPECT_EQ(take_packets_at_2(), kManyPackets);
+}
+
+TEST_F(Waybills, AreNotNeededToSendAgainWhatALostHostHadYetToPassOn) {
+  send_packet_from_1_to_2(3);
+  reach(1, kStart + 3ms);
+  deliver_through_the_root();
+  send_packet_from_1_to_2(2, 1ms);
+  reach(1, kStart + 6ms);
+  reach(2, kStart + 6ms);
+  replace(0);
+  reach(0, kStart + 6ms);
+  deliver(0, 2);
+  EXPECT_EQ(take_packets_at_2(), 5);
+}
+
 TEST_F(Waybills, KeepAClockBehindItsPackets) {
-  send_packet_from_1_to_2();
+  send_packet_from_1_to_2(kManyPackets);
   reach(1, kStart);
   reach(1, kStart + 3ms);
   deliver_through_the_root();
@@ -215,7 +250,7 @@ TEST_F(Waybills, CoverPacketsThatWentAhead) {
 }
 
 TEST_F(Waybills, OutliveAHostOnTheirWay) {
-  send_packet_from_1_to_2();
+  send_packet_from_1_to_2(kManyPackets);
   reach(1, kStart + 3ms);
   reach(2, kStart + 3ms);
   replace(0);
@@ -227,7 +262,7 @@ TEST_F(Waybills, OutliveAHostOnTheirWay) {
 TEST_F(Waybills, OfALostHostAreNotSettledByAStandInThatIsStillBehind) {
   reach(2, kStart);
   deliver(2, 0);
-  send_packet_from_1_to_2();
+  send_packet_from_1_to_2(kManyPackets);
   reach(1, kStart);
   reach(1, kStart + 3ms);
   deliver_through_the_root();

@@ -8,15 +8,17 @@ namespace {
 using network::CheckpointNumber;
 using network::Transit;
 
+constexpr size_t kBytesOfOne = sizeof(Way) + sizeof(Transit);
+
 void send(KeptTraffic& kept, CheckpointNumber after, int packets) {
   for (const Transit packet{.checkpoint_mark = network::mark_of(after)}; packets > 0; --packets) {
-    kept.note_sent(packet.with_bytes());
+    kept.note_sent(packet.with_bytes(), {});
   }
 }
 
 int sent_since(const KeptTraffic& kept, CheckpointNumber checkpoint) {
   int packets = 0;
-  kept.for_each_sent(checkpoint, [&](ByteView) { ++packets; });
+  kept.for_each_sent(checkpoint, [&](ByteView, Way) { ++packets; });
   return kept.has_all_since(checkpoint) ? packets : -1;
 }
 
@@ -28,12 +30,12 @@ TEST(KeptTraffic, HoldsOnlyWhatFollowsTheLastCheckpointHoweverManyThereHaveBeen)
     send(kept, last - 1, 3);
     ASSERT_EQ(sent_since(kept, last - 1), last == 1 ? 5 : 7);
     kept.forget_before(last);
-    ASSERT_EQ(kept.bytes(), 2 * sizeof(Transit));
+    ASSERT_EQ(kept.bytes(), 2 * kBytesOfOne);
   }
 }
 
 TEST(KeptTraffic, GivesUpTheOldestBeyondItsLimit) {
-  KeptTraffic kept(0, [] { return 100 * sizeof(Transit); });
+  KeptTraffic kept(0, [] { return 100 * kBytesOfOne; });
   send(kept, 0, 80);
   send(kept, 1, 30);
   send(kept, 0, 1);
@@ -42,7 +44,7 @@ TEST(KeptTraffic, GivesUpTheOldestBeyondItsLimit) {
   send(kept, 1, 1000);
   send(kept, 2, 5);
   EXPECT_EQ(sent_since(kept, 1), -1);
-  EXPECT_EQ(kept.bytes(), 5 * sizeof(Transit));
+  EXPECT_EQ(kept.bytes(), 5 * kBytesOfOne);
 }
 
 TEST(KeptTraffic, FollowsALimitThatChanges) {

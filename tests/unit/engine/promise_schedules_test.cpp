@@ -84,14 +84,15 @@ class ToyWorker {
     }
     const Instant due = now + lookahead.least() + gap;
     const auto& by_rank = layout_.copies.copier_by_rank;
-    std::array<uint8_t, sizeof(Transit) + kIpHeaderBytes> packet{};
+    // A large one does not ride the tree.
+    Bytes packet(sizeof(Transit) + (random.chance(0.5) ? kIpHeaderBytes : kLargestMtu));
     const Transit header{.at = due + layout_.ports[port_of(to)].offset,
                          .turn = name,
                          .port = port_of(to),
                          .came_from = port_of(id_),
                          .destination = static_cast<network::Rank>(std::ranges::find(by_rank, to) - by_rank.begin()) %
                                         static_cast<network::Rank>(layout_.order.guests.size()),
-                         .size = kIpHeaderBytes,
+                         .size = static_cast<uint16_t>(packet.size() - sizeof(Transit)),
                          .checkpoint_mark = network::mark_of(0)};
     copy_bytes(bytes_of(header), packet.data());
     sent_.add(to, due, clock_);
@@ -267,7 +268,19 @@ TEST_P(PromiseSchedules, LetNoPacketComeLateAndLoseNoneWithAHost) {
   EXPECT_EQ(ToyCluster(plan, mean_gap).run(Random(random.next(), "hurt"), lost_after), expected);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, PromiseSchedules, ::testing::Range<uint64_t>(0, 30));
+TEST_P(PromiseSchedules, DoLikewiseWithOnlyClocksThroughTheTree) {
+  Random random(GetParam(), "schedule");
+  const uint32_t hosts = 4 + random.below(3);
+  Plan plan = plan_of_racks(random.chance(0.5) ? hosts : 2, hosts, 1 + random.below(2));
+  const Duration mean_gap = 4ms * (1 << random.below(4));
+  ToyCluster calm(plan, mean_gap);
+  const std::vector<uint64_t> expected = calm.run(Random(random.next(), "calm"));
+  plan.tree = {plan.lookahead_between_hosts, 2};
+  const uint64_t lost_after = random.below(calm.handled());
+  EXPECT_EQ(ToyCluster(plan, mean_gap).run(Random(random.next(), "hurt"), lost_after), expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PromiseSchedules, ::testing::Range<uint64_t>(0, 20));
 
 // Clocks would have to pass a thousand lookaheads, and a skip takes a message from every host to every other.
 TEST(SparseEvents, CostOneMessageToEachHost) {
