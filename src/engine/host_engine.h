@@ -40,6 +40,8 @@ class PeerLink {
   virtual bool flush() = 0;
   // Hands over every whole message that has arrived.
   virtual void receive(const std::function<void(ByteView)>& on_message) = 0;
+  // Nobody waits for it unless something has been sent. So a cut need not be looked for while it is idle.
+  virtual void expect_idleness() {}
 };
 
 // A checkpoint is a set of files, its pieces: one for each worker's part of the network, and packs of guests' state.

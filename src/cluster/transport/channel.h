@@ -41,6 +41,7 @@ class Channel final : public engine::PeerLink {
   void send(ByteView message) override;
   bool flush() override;
   void receive(const std::function<void(ByteView)>& on_message) override;
+  void expect_idleness() override { stop_probing_for_cuts(socket_.get()); }
 
   // Sends it at the next flush.
   void queue(ByteView message);

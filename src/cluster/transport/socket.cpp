@@ -115,6 +115,8 @@ void break_when_cut_off(int socket, Duration limit) {
   break_when_undelivered(socket, limit);
 }
 
+void stop_probing_for_cuts(int socket) { set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 0); }
+
 void await_socket(int socket, short events, const Patience& patience) {
   const std::stop_callback wake(patience.stop, [socket] { shutdown(socket, SHUT_RDWR); });
   pollfd wanted{.fd = socket, .events = events};

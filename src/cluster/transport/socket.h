@@ -41,6 +41,8 @@ Duration least_round_trip(int socket);
 void break_when_undelivered(int socket, Duration limit);
 // Has the kernel break the connection once the other machine has been unreachable for `limit`, even if nothing is sent.
 void break_when_cut_off(int socket, Duration limit);
+// Of that, it leaves only break_when_undelivered(), and so spares a packet each way in every idle second.
+void stop_probing_for_cuts(int socket);
 
 // Waits for poll `events`. Throws NetworkError when patience runs out.
 void await_socket(int socket, short events, const Patience& patience);

@@ -65,6 +65,9 @@ RelayThread::RelayThread(const HostJob& job, Exchange& exchange, const FileDescr
   for (auto& given : links) {
     links_[given.first].line = std::move(given.second);
     watch(EPOLL_CTL_ADD, given.first, EPOLLIN);
+    if (relay_.is_beyond_a_branch(given.first)) {
+      links_[given.first].line->expect_idleness();
+    }
   }
   thread_ = std::thread([this, taken = exchange.relay_has_core() ? job.cpus : std::vector<int>{}] {
     keep_off(taken);

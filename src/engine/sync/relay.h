@@ -47,6 +47,11 @@ class Relay {
   // After a batch of hear().
   void show_what_was_heard();
 
+  // Whether the peer's clocks come through other hosts.
+  [[nodiscard]] bool is_beyond_a_branch(uint32_t host) const {
+    return peers_[index_of(host)].branch.value_or(host) != host;
+  }
+
   KeptTraffic& kept() { return kept_; }
   // Sends all that waits for the host, and brings one that stands in for it up to date. Later messages suit both.
   void feed(uint32_t host, network::CheckpointNumber since, const Send& send, const Send& send_to_stand_in);
