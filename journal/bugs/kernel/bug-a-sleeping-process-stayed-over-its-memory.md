@@ -9,3 +9,6 @@
 **Fix:** under a limit, each count sets a timer for one more, on the grid of 134 ms that idle servers' counts already share. That last count sets none, so an idle guest stays idle.
 
 The drawn test of full disks, `files/test_drawn_full_disks.py`, found no difference from ext4.
+
+Files in `/dev/shm` and other mounts in memory took none of the limit either, so a store with a large pool there lived where Linux kills it. Their pages were already counted for `df`, and now count against `memory` too.
+Shared anonymous memory and `memfd` still do not, for [the reason that they never did](../../decisions/machine/counting-pages.md#not-done).

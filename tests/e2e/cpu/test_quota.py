@@ -107,3 +107,13 @@ def test_it_goes_through_a_pause_a_kill_and_a_lost_host(simclock):
     plain = simclock.run(scenario)
     assert all(length == pytest.approx(85, abs=0.3) for _, length in stalls_and_share(plain)[0][-5:])
     simclock.check_crash_changes_nothing(scenario, plain)
+
+
+def test_a_jvm_sizes_its_pools_by_it(simclock):
+    java = "java -XX:+PrintFlagsFinal -version"
+    guests = {name: {"run": java, "cpu": {"cores": 8} | more} for name, more in [("a", {"quota": 2}), ("b", {})]}
+    run = simclock.run({"duration": "60s", "guests": guests})
+    threads = [
+        line.split()[3] for name in guests for line in run.stdout(name).splitlines() if " ParallelGCThreads " in line
+    ]
+    assert threads == ["2", "8"]

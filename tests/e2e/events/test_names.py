@@ -108,3 +108,16 @@ def test_a_name_gives_all_the_guests_that_share_it(simclock, kind, options):
     run = simclock.run({"duration": "20s", "guests": {"client": client, "peer": peers}}, cores=3)
     # glibc asks four times, as its buffer grows, and asks again over TCP for an answer that is cut short.
     assert run.stdout("client").split() == ["600", "4" if options == "use-vc" else "8"]
+
+
+def test_a_client_that_closes_amid_a_query_gets_its_earlier_answers(simclock, kind):
+    script = r"""
+        server = [line.split()[1] for line in open("/etc/resolv.conf") if line.startswith("nameserver")][0]
+        query = b"\0\7\1\0\0\1\0\0\0\0\0\0\6client\0\0\1\0\1"
+        stream = socket.create_connection((server, 53))
+        stream.sendall(len(query).to_bytes(2, "big") + query + b"\0\x20half"), stream.shutdown(socket.SHUT_WR)
+        time.sleep(2)
+        print(stream.recv(999)[2:4].hex(), stream.recv(999))
+    """
+    run = simclock.run({"duration": "9s", "guests": {"client": python(script, kind, dns={"latency": "1s"})}})
+    assert run.stdout("client") == "0007 b''\n"

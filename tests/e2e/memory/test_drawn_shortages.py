@@ -99,3 +99,17 @@ def test_the_oom_killer_takes_whom_linuxs_takes(simclock, seed):
     run = simclock.run({"duration": "600s", "guests": {kind: guest | {"kind": kind} for kind in ("process", "vm")}})
     for kind in "vm", "process":
         assert list(zip(steps, run.stdout(kind).splitlines())) == list(zip(steps, victims)), kind
+
+
+@pytest.mark.parametrize("kind", ["vm", "process"])
+@pytest.mark.parametrize("own, is_file_first, status", [(40, False, 0), (170, False, 9), (170, True, 9)])
+def test_files_in_memory_count(simclock, kind, own, is_file_first, status):
+    script = f"""
+if os.fork():
+    print(os.wait()[1], flush=True), os._exit(0)
+steps = [lambda: b"x" * ({own} << 20), lambda: [os.write(file, bytes(1 << 20)) for _ in range(100)]]
+file = os.open("/dev/shm/file", os.O_CREAT | os.O_WRONLY)
+kept = [(step(), time.sleep(1)) for step in steps[:: {-1 if is_file_first else 1}]]
+"""
+    guest = {"kind": kind, "cpu": "free", "run": python(script), "memory": f"{MEMORY}MiB"}
+    assert simclock.run({"duration": "60s", "guests": {"a": guest}}).stdout("a") == f"{status}\n"

@@ -18,14 +18,15 @@ constexpr uint64_t kGrowthForACheck = machine::kMiB;
 
 BufferMemory::BufferMemory(Kernel& kernel) : Timer(kernel.timers()), kernel_(kernel) {}
 
-// The check waits for the present step to end, since it may kill the caller.
+void BufferMemory::check_soon() { set(kernel_.now()); }
+
 BufferMemory::Charge::Charge(BufferMemory& memory, uint64_t bytes, uint64_t outside)
     : memory_(&memory), bytes_(bytes), outside_(outside) {
   memory.outside_ += outside;
   memory.bytes_ += bytes;
   if (memory.bytes_ >= memory.least_since_check_ + kGrowthForACheck) [[unlikely]] {
     memory.least_since_check_ = memory.bytes_;
-    memory.set(memory.kernel_.now());
+    memory.check_soon();
   }
 }
 

@@ -42,6 +42,8 @@ class BufferMemory final : private Timer {
 
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
   [[nodiscard]] uint64_t bytes_in_arena() const { return bytes_ - outside_; }
+  // Has the guest's limit enforced once the present step has ended, since that may kill the caller.
+  void check_soon();
   // See held_bytes.h.
   std::shared_ptr<Overflow> overflow();
   // The capacities of the pipes that the user has made, added up.

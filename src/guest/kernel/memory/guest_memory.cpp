@@ -74,9 +74,14 @@ uint64_t bytes_held_by(const std::vector<Process*>& holders) {
   return bytes;
 }
 
+uint64_t bytes_in_memory_mounts(Kernel& kernel) {
+  return kernel.files().volume().pages_in_memory_rooms() * Pages::kBytesEach;
+}
+
 // It seldom looks at a process, since it is asked at every count of pages.
 bool may_exceed_limit(Kernel& kernel) {
   return has_memory_limit(kernel) && kernel.machine().touched_bytes() + kernel.buffers().bytes() +
+                                             bytes_in_memory_mounts(kernel) +
                                              kernel.files().volume().file_memory().most_locked_bytes >
                                          limit_of(kernel);
 }
@@ -97,8 +102,8 @@ bool has_too_many_buffers(Kernel& kernel) {
 // Empty if there is none.
 std::string describe_shortage(Kernel& kernel, const std::vector<Process*>& holders) {
   const uint64_t buffers = lasting_buffer_bytes(kernel);
-  if (may_exceed_limit(kernel) &&
-      bytes_held_by(holders) + locked_file_bytes(kernel) > limit_of(kernel) - std::min(buffers, limit_of(kernel))) {
+  if (may_exceed_limit(kernel) && bytes_held_by(holders) + locked_file_bytes(kernel) + bytes_in_memory_mounts(kernel) >
+                                      limit_of(kernel) - std::min(buffers, limit_of(kernel))) {
     return "it ran out of memory (`memory` is " + std::to_string(limit_of(kernel) / machine::kMiB) + " MiB)";
   }
   if (buffers > 0 && has_too_many_buffers(kernel)) {
@@ -129,10 +134,16 @@ MemoryShares share_out_memory(Kernel& kernel) {
   };
   MemoryShares shares{.total = left};
   shares.used = take(used_memory(kernel));
-  shares.in_memory_files = take(volume.pages_in_memory_rooms() * Pages::kBytesEach);
+  shares.in_memory_files = take(bytes_in_memory_mounts(kernel));
   shares.cached = take(volume.file_memory().totals().cached * Pages::kBytesEach);
   shares.free = left;
   return shares;
+}
+
+void note_pages_in_memory(Kernel& kernel) {
+  if (may_exceed_limit(kernel)) {
+    kernel.buffers().check_soon();
+  }
 }
 
 void enforce_memory_limit(Kernel& kernel) {

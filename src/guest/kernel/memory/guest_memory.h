@@ -29,6 +29,9 @@ struct MemoryShares {
 };
 [[nodiscard]] MemoryShares share_out_memory(Kernel& kernel);
 
+// After a file in a mount such as /dev/shm has got pages. They count against the limit, and no kill frees them.
+void note_pages_in_memory(Kernel& kernel);
+
 // While the guest is over its limit, kills the process that holds most, as Linux's OOM killer does.
 void enforce_memory_limit(Kernel& kernel);
 

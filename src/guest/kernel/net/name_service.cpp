@@ -87,6 +87,10 @@ void NameService::serve(const EndpointPtr& endpoint) {
     }
   }
   if (connection.state() == tcp::State::kCloseWait) {
+    // To close with half a query unread would reset the client, and take its earlier answers.
+    if (QuerySink rest; connection.unread_bytes() > 0) {
+      std::ignore = connection.receive(kernel_.own_now(), rest, connection.unread_bytes());
+    }
     send_later({endpoint, {}});
   }
 }

@@ -23,13 +23,17 @@ std::string escaped(std::string_view path) {
   return text;
 }
 
-std::vector<Line> lines_for(const scenario::Guest& guest) {
+std::vector<Line> lines_for(const scenario::Guest& guest, bool has_quota) {
   std::vector<Line> lines;
   for (const MountFacts& facts : kMounts) {
     // An image's /run is on the disk.
     if (facts.path != nullptr && (guest.image.empty() || facts.minor != facts_of(Mount::kRun).minor)) {
       lines.push_back({facts, facts.path});
     }
+  }
+  if (has_quota) {
+    constexpr MountFacts kControlGroup{"cgroup2", "/sys/fs/cgroup", "cgroup2", CGROUP2_SUPER_MAGIC, 0, 21};
+    lines.push_back({kControlGroup, kControlGroup.path});
   }
   for (size_t index = 0; index < guest.mounts.size(); ++index) {
     const scenario::GuestMount& mount = guest.mounts[index];
@@ -47,17 +51,17 @@ std::vector<Line> lines_for(const scenario::Guest& guest) {
 
 }  // namespace
 
-std::string mounts_text(const scenario::Guest& guest) {
+std::string mounts_text(const scenario::Guest& guest, bool has_quota) {
   std::string text;
-  for (const auto& [facts, path, access, source] : lines_for(guest)) {
+  for (const auto& [facts, path, access, source] : lines_for(guest, has_quota)) {
     text += fmt::format("{} {} {} {},noatime 0 0\n", source, path, facts.type, access);
   }
   return text;
 }
 
-std::string mount_info_text(const scenario::Guest& guest) {
+std::string mount_info_text(const scenario::Guest& guest, bool has_quota) {
   std::string text;
-  for (int id = 1; const auto& [facts, path, access, source] : lines_for(guest)) {
+  for (int id = 1; const auto& [facts, path, access, source] : lines_for(guest, has_quota)) {
     const bool is_bound = source == facts_of(Mount::kDisk).source;
     text += fmt::format("{} 1 {}:{} {} {} {},noatime - {} {} rw\n", id++, facts.major, facts.minor,
                         is_bound ? path : "/", path, access, facts.type, source);

@@ -7,7 +7,8 @@
 namespace simclock::kernel {
 
 // As /proc/PID/mounts and /proc/PID/mountinfo have them.
-std::string mounts_text(const scenario::Guest& guest);
-std::string mount_info_text(const scenario::Guest& guest);
+// As in a VM, the guest's cgroup is listed only if there is a quota. Runtimes look for their quota only where it is.
+std::string mounts_text(const scenario::Guest& guest, bool has_quota);
+std::string mount_info_text(const scenario::Guest& guest, bool has_quota);
 
 }  // namespace simclock::kernel

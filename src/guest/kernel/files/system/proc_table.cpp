@@ -49,7 +49,10 @@ std::string thread_self(const Subject& about) {
 }
 
 constexpr TableEntry kTable[] = {
-    {"cgroups", "#subsys_name\thierarchy\tnum_cgroups\tenabled\n"},
+    {"cgroups",
+     "#subsys_name\thierarchy\tnum_"
+     "cgroups\tenabled\ncpuset\t0\t1\t1\ncpu\t0\t1\t1\ncpuacct\t0\t1\t1\nblkio\t0\t1\t1\nmemory\t0\t1\t1\npids\t0\t1\t1"
+     "\n"},
     {"cmdline", "root=/dev/vda\n"},
     {"cpuinfo", proc_cpuinfo},
     {"diskstats", proc_diskstats},

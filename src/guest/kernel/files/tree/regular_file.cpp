@@ -17,6 +17,7 @@
 #include "guest/kernel/files/storage/torn_sectors.h"
 #include "guest/kernel/files/tree/open_regular_file.h"
 #include "guest/kernel/files/tree/volume.h"
+#include "guest/kernel/memory/guest_memory.h"
 #include "guest/machine/machine.h"
 
 namespace simclock::kernel {
@@ -307,7 +308,7 @@ Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
     done += bytes.size();
   }
   if (MemoryPages* held = memory_pages()) {
-    held->allocate(offset, done);
+    allocate_in_memory(*held, offset, done);
   } else if (!takes_room) {
     filled_.add(Pages::touched_by(offset, done));
   }
@@ -444,7 +445,7 @@ uint64_t RegularFile::room_for(uint64_t offset, uint64_t length) {
 
 void RegularFile::reserve(uint64_t offset, uint64_t length) {
   if (MemoryPages* held = memory_pages()) {
-    held->allocate(offset, length);
+    allocate_in_memory(*held, offset, length);
   } else if (FilePages* own = pages()) {
     hold_caller_for_lock(/*is_sole=*/true);
     note_unsynced();
@@ -607,7 +608,7 @@ uint64_t RegularFile::fill_holes(uint64_t offset, uint64_t length) {
     return bytes_within(offset, length);
   }
   const uint64_t taken = room_within(offset, length);
-  held->allocate(offset, taken);
+  allocate_in_memory(*held, offset, taken);
   return taken;
 }
 
@@ -617,7 +618,7 @@ uint64_t RegularFile::take_room(uint64_t offset, uint64_t length) {
     return 0;
   }
   if (MemoryPages* held = memory_pages()) {
-    held->allocate(offset, taken);
+    allocate_in_memory(*held, offset, taken);
   } else if (pages() == nullptr) {
     filled_.add(Pages::touched_by(offset, taken));
   } else {
@@ -629,6 +630,11 @@ uint64_t RegularFile::take_room(uint64_t offset, uint64_t length) {
   }
   mark_modified(Change::kOnlyTimes);
   return taken;
+}
+
+void RegularFile::allocate_in_memory(MemoryPages& held, uint64_t offset, uint64_t length) {
+  held.allocate(offset, length);
+  note_pages_in_memory(volume().kernel());
 }
 
 void RegularFile::after_change(Change change) {

@@ -188,6 +188,7 @@ class RegularFile
   [[nodiscard]] uint64_t pages_to_free() const;
   // Null unless it does.
   MemoryPages* memory_pages();
+  void allocate_in_memory(MemoryPages& held, uint64_t offset, uint64_t length);
 
   Contents contents_;
   Loans loans_;
