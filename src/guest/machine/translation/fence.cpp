@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "guest/machine/memory/host_memory.h"
 #include "guest/machine/translation/memory_use.h"
 #include "guest/machine/translation/served.h"
+#include "guest/machine/translation/translations.h"
 
 namespace simclock::machine::translation {
 namespace {
@@ -32,10 +34,29 @@ void Fence::mark(Slot slot, int8_t value) {
 }
 
 void Fence::put_round(Slot slot, bool roams) {
-  if (slot.whole().start == start_of_slot_ && roams == roams_) [[likely]] {
+  static constinit bool is_own = false;  // A fork inherits this together with the pages.
+  const Fence& fence = Translations::lookups().fence;
+  if (slot.whole().start == fence.start_of_slot_ && roams == fence.roams_) [[likely]] {
     return;
   }
-  start_of_slot_ == 0 || roams_ ? steps.fill(-1) : mark(Slot::holding(start_of_slot_), -1);
+  if (!roams && !is_own) [[likely]] {
+    return Translations::writable_lookups().fence.move_to(slot, false);
+  }
+  // Nearly every step differs for a space that roams, so its process keeps a fence of its own.
+  is_own = true;
+  void* own = mmap(const_cast<Fence*>(&fence), sizeof fence, PROT_READ | PROT_WRITE,
+                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+  if (own == MAP_FAILED) {
+    fail_on_host("give a guest's process its own fence");
+  }
+  static_cast<Fence*>(own)->move_to(slot, roams);
+  if (mprotect(own, sizeof fence, PROT_READ) != 0) {
+    fail_on_host("protect a guest's fence");
+  }
+}
+
+void Fence::move_to(Slot slot, bool roams) {
+  start_of_slot_ == 0 ? steps.fill(-1) : mark(Slot::holding(start_of_slot_), -1);
   mark(kLowMemory, 0);
   mark(slot, 0);
   if (roams) {

@@ -13,7 +13,7 @@ namespace simclock::machine::translation {
 // Where the running space may load and store. Its host process also holds other guests and the worker, so the host
 // would let a wild pointer through. Translated code therefore looks here first. See
 // journal/decisions/machine/fencing-loads.md.
-class Fence {
+class alignas(kPageSize) Fence {
  public:
   static constexpr int kStepBits = 29;
   // A check may leave out a displacement that is less than this, since nothing lies so near to what is inside.
@@ -21,7 +21,8 @@ class Fence {
   // Of the two loads that end a check. One of them faults if the address is outside.
   static constexpr uint32_t kLoadBytes = 16;
 
-  void put_round(Slot slot, bool roams);
+  // For the one that the calling process's translations use.
+  static void put_round(Slot slot, bool roams);
   [[nodiscard]] bool shuts_out(uint64_t address) const {
     return address < kUserAddressLimit && steps[address >> kStepBits] != 0;
   }
@@ -36,6 +37,7 @@ class Fence {
   std::array<int8_t, (kUserAddressLimit >> kStepBits) + 2> steps;
 
  private:
+  void move_to(Slot slot, bool roams);
   void mark(Range range, int8_t value);
   void mark(Slot slot, int8_t value);
 
