@@ -132,6 +132,22 @@ TEST(Takeovers, SoonFollowACoordinatorThatOnlyAMinorityHears) {
   });
 }
 
+TEST(Takeovers, NeedNoHostMoreAfterACoordinatorHasLostItsMajority) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.count = 1;
+    schedule.guests.intervals = 40;
+    schedule.guests.time_for_interval = 600ms;
+    Command& run = schedule.run();
+    await_saving(schedule, 3);
+    for (HostId host = 0; host < 3; ++host) {
+      schedule.has_workers(host) ? void() : schedule.cut(run.machine, *schedule.hosts[host]);
+    }
+    schedule.finish(run);
+    EXPECT_EQ(schedule.ledger().electorates.back().size(), 3U);
+  });
+}
+
 TEST(Takeovers, OfACoordinatorWithoutRoomMayRepeatTheRunFromItsStart) {
   for_each_seed(4, [](uint64_t) {
     Schedule schedule(3, 3);

@@ -54,6 +54,8 @@ class EpochDriver {
   void advance(WallTime now, bool caught_up, const std::vector<Recovery>& recoveries);
   // Whether the workers can go on as they are if this host is left out.
   [[nodiscard]] bool can_dismiss(HostId host) const;
+  // If not, this coordinator may be the one that is cut off. Fewer voters would then make the others need its host.
+  [[nodiscard]] bool hears_quorum_without(HostId host, WallTime now) const;
   void dismiss(HostId host, WallTime now);
   [[nodiscard]] bool has_dismissed(HostId host) const { return dismissed_.contains(host); }
   // The workers run, and no change of members is under way. Only then may hosts be admitted or retired.

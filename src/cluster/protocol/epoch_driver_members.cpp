@@ -28,6 +28,12 @@ bool EpochDriver::can_dismiss(HostId host) const {
          has_quorum(ledger.electorates, others);
 }
 
+bool EpochDriver::hears_quorum_without(HostId host, WallTime now) const {
+  Electorate heard = proposal().ledger.electorates.back();
+  std::erase_if(heard, [&](const auto& seat) { return seat.first == host || team_.roster.is_quiet(seat.first, now); });
+  return has_quorum(proposal().ledger.electorates, heard);
+}
+
 void EpochDriver::dismiss(HostId host, WallTime now) {
   for (Hosts* hosts : {&team_.members, &team_.leaving, &team_.witnesses, &entering_}) {
     hosts->erase(host);

@@ -360,7 +360,7 @@ void Leader::leave_out(const LeaveOut& decision, bool was_plain) {
     if (!has_led() && was_plain && !roster_.of(host).went_silent) {
       called_again_.try_emplace(host, now_ + kTimeToCallAgain);
     }
-  } else if (driver_ && driver_->can_dismiss(host)) {
+  } else if (driver_ && driver_->can_dismiss(host) && driver_->hears_quorum_without(host, now_)) {
     recoveries_.resumed_from(recoveries_.high_water(), 0);
     driver_->dismiss(host, now_);
   } else {
