@@ -148,6 +148,9 @@ void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::
     summary.reason = reason;
   }
   summary.ended = true;
+  if (!summary.missing_files.empty() || summary.cause == FailureCause::kMissingFiles) {
+    summary.cause = summary.missing_files.empty() ? FailureCause::kOther : FailureCause::kMissingFiles;
+  }
   summary.study_mark = scenario.study_mark;
   summary.tcp = {};
   std::set<GuestId>& finished = summary.finished_guests.emplace();

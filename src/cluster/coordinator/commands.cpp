@@ -71,7 +71,8 @@ Summary coordinate(const Invocation& invocation, ResultsFolder& folder, Site& si
                     invocation.observer, invocation.began);
   reporter.note_rival(beginning.rival_saved_until);
   gatherer.take_files_from([&](const Ledger& last) {
-    return fetch_from(site.address_book(), folder.path(), hosts_of(last.electorates.back()), &setup.sent);
+    return fetch_from(site.address_book(), folder.path(), hosts_of(last.electorates.back()), &setup.sent,
+                      IfHostsAreSilent::kFail);
   });
   Summary last;
   try {
@@ -328,6 +329,9 @@ Summary start_run(const Invocation& invocation, const std::string& id, const sce
 Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
   ResultsFolder folder(invocation.results);
   Summary summary = identify_run(folder, invocation, resumption.run);
+  if (summary.cause == FailureCause::kMissingFiles) {
+    return collect_in(folder, invocation, summary);
+  }
   if (summary.ended || summary.holds_state) {
     return summary;
   }

@@ -28,8 +28,9 @@ constexpr size_t kCatalogsAtOnce = 16;
 
 class FileFetcher {
  public:
-  FileFetcher(const AddressBook& address_book, const std::filesystem::path& results, const Hosts& hosts)
-      : folders_(address_book, results, hosts) {}
+  FileFetcher(const AddressBook& address_book, const std::filesystem::path& results, const Hosts& hosts,
+              IfHostsAreSilent if_silent)
+      : folders_(address_book, results, hosts), if_silent_(if_silent) {}
 
   void copy(const ContentId& id, const FileDescriptor& into) {
     std::call_once(has_read_catalogs_, &FileFetcher::read_catalogs, this);
@@ -42,6 +43,12 @@ class FileFetcher {
     if (std::none_of(first, end, is_copied_by) &&
         std::ranges::none_of(folders_.copies_everywhere(sent_file_name(id), id.size), is_sent_from)) {
       const Hosts silent = folders_.out_of_reach();
+      if (!silent.empty() && if_silent_ == IfHostsAreSilent::kFail) {
+        throw std::system_error(
+            EHOSTUNREACH, std::generic_category(),
+            fmt::format("the guests' files are saved, but `simclock resume` has yet to fetch them from {}",
+                        host_names(silent)));
+      }
       throw std::runtime_error(
           silent.empty() ? "no host has a sound copy"
                          : fmt::format("no host that answers has a sound copy, and {} did not", host_names(silent)));
@@ -214,6 +221,7 @@ class FileFetcher {
   }
 
   HostFolders folders_;
+  IfHostsAreSilent if_silent_;
   std::once_flag has_read_catalogs_;
   std::map<engine::PackId, std::vector<Copy>> packs_;
   std::map<std::string, std::vector<Copy>> catalogs_;
@@ -225,9 +233,9 @@ class FileFetcher {
 }  // namespace
 
 records::CopyFile fetch_from(const AddressBook& address_book, const std::filesystem::path& results, const Hosts& hosts,
-                             const SentSources* sent) {
-  return [fetcher = std::make_shared<FileFetcher>(address_book, results, hosts), sent](const ContentId& id,
-                                                                                       const FileDescriptor& into) {
+                             const SentSources* sent, IfHostsAreSilent if_silent) {
+  return [fetcher = std::make_shared<FileFetcher>(address_book, results, hosts, if_silent), sent](
+             const ContentId& id, const FileDescriptor& into) {
     sent != nullptr && sent->has(id) ? sent->copy(id, into) : fetcher->copy(id, into);
   };
 }

@@ -230,6 +230,9 @@ Summary detach_run(Invocation invocation, const std::function<Summary(const Invo
 Summary attach_run(const Invocation& invocation, const std::string& run) {
   ResultsFolder folder(invocation.results);
   Summary summary = identify_run(folder, invocation, run);
+  if (summary.cause == FailureCause::kMissingFiles) {
+    return collect_in(folder, invocation, summary);
+  }
   if (summary.ended) {
     return summary;
   }

@@ -20,6 +20,7 @@ enum class FailureCause : uint8_t {
   kFullMemory,
   kLostRecords,  // It holds only until `collect` has looked again.
   kUnlikeOtherRuns,
+  kMissingFiles,  // The run has ended, but the folder lacks guests' files that were chosen for it.
 };
 
 // A guest has met another version of a host's file than the study's other runs did.

@@ -96,6 +96,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(FailureCause, {{FailureCause::kOther, "other"},
                                             {FailureCause::kFullDisks, "full_disks"},
                                             {FailureCause::kFullMemory, "full_memory"},
                                             {FailureCause::kLostRecords, "lost_records"},
+                                            {FailureCause::kMissingFiles, "missing_files"},
                                             {FailureCause::kUnlikeOtherRuns, "unlike_other_runs"}})
 SIMCLOCK_JSON_KEYS(Summary::Packets, sent, delivered, dropped)
 SIMCLOCK_JSON_KEYS(Summary::Range, min, max)

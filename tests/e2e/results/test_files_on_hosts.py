@@ -228,6 +228,21 @@ def test_collect_counts_the_copies_of_files_and_mends_the_folder_from_them(simcl
     assert (run.files("db0") / "data").read_bytes() == random_data("db0", MIB)
 
 
+def test_resume_fetches_the_files_that_no_host_could_give(simclock, tmp_path):
+    run = simclock.run(random_writers(MIB), hosts=2)
+    shutil.rmtree(run.files("db0"))
+    folders = live_glob(run.dir, "agents/*/runs/*/files")
+    for folder in folders:
+        folder.rename(folder.with_name("away"))
+    simclock("collect", run.dir, status=1)
+    assert (run.summary["status"], run.summary["cause"]) == ("failed", "missing_files")
+    for folder in folders:
+        folder.with_name("away").rename(folder)
+    simclock("resume", run.dir)
+    assert run.summary["status"] == "completed" and "cause" not in run.summary
+    assert (run.files("db0") / "data").read_bytes() == random_data("db0", MIB)
+
+
 def test_a_host_that_is_too_small_for_its_copies_is_not_counted(make_rig):
     rig = make_rig(2)
     rig.resize_disk(1, "28m")
