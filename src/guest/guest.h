@@ -12,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/fields.h"
 #include "base/time.h"
+#include "blocks/block.h"
 
 namespace simclock {
 struct ContentId;
@@ -71,6 +72,8 @@ class FileSink {
   static constexpr uint64_t kLargestUnshared = 4096;
   virtual bool end_by_reference(const ContentId& /*id*/, bool /*is_sent*/) { return false; }
   virtual void contents(uint64_t offset, ByteView bytes) = 0;
+  // In place of those, for whole blocks that are in the host's store, and stay there.
+  virtual void stored_blocks(uint64_t first, std::span<const blocks::BlockId> blocks) = 0;
   virtual void end(uint64_t size) = 0;
 };
 

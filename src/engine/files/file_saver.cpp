@@ -14,10 +14,6 @@ using records::FileStep;
 FileSaver::FileSaver(const std::filesystem::path& scratch, uint32_t worker, Record record)
     : folder_(scratch / fmt::format("left-{}", worker)), worker_(worker), record_(std::move(record)) {}
 
-const blocks::Store& FileSaver::store() {
-  return store_ ? *store_ : store_.emplace(blocks::Store::create(folder_.parent_path(), 1));
-}
-
 void FileSaver::save(uint32_t local, GuestId id, guest::Guest& guest) {
   local_ = local;
   guest_ = id;
@@ -69,6 +65,12 @@ void FileSaver::contents(uint64_t offset, ByteView bytes) try {
   failure_ = std::current_exception();
 }
 
+void FileSaver::stored_blocks(uint64_t first, std::span<const blocks::BlockId> blocks) {
+  for (const blocks::BlockId block : blocks) {
+    add_block(first++, block);
+  }
+}
+
 void FileSaver::close_block() {
   if (const auto block = std::exchange(open_block_, std::nullopt)) {
     put_block(*block, block_.data());
@@ -77,8 +79,8 @@ void FileSaver::close_block() {
 }
 
 void FileSaver::put_block(uint64_t number, const uint8_t* bytes) {
-  for (;; blocks::Keeper(store()).make_room()) {
-    if (const auto block = store().put(bytes, guest_)) {
+  for (;; blocks::Keeper(store_).make_room()) {
+    if (const auto block = store_.put(bytes, guest_)) {
       return add_block(number, *block);
     }
   }
@@ -88,7 +90,7 @@ void FileSaver::add_block(uint64_t number, blocks::BlockId block) {
   if (block == blocks::kZeros) {
     return;
   }
-  summer_.add_sum(number, store().sum_of(block));
+  summer_.add_sum(number, store_.sum_of(block));
   if (extents_.size() == last_file().extents_end || extents_.back().first_block + extents_.back().count != number) {
     extents_.push_back({number});
   }
@@ -120,7 +122,7 @@ std::vector<WrittenPack> FileSaver::finish() {
     return {};
   }
   std::filesystem::create_directory(folder_);
-  FinalPacks packs(store(), std::move(blocks_), folder_);
+  FinalPacks packs(store_, std::move(blocks_), folder_);
   CatalogWriter catalog(folder_ / fmt::format("{}{}", kCatalogPrefix, worker_));
   size_t extent = 0;
   size_t block = 0;

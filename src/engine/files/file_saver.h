@@ -40,6 +40,7 @@ class FileSaver final : public guest::FileSink {
   void begin(std::string_view path, uint32_t mode) override;
   bool end_by_reference(const ContentId& id, bool is_sent) override;
   void contents(uint64_t offset, ByteView bytes) override;
+  void stored_blocks(uint64_t first, std::span<const blocks::BlockId> blocks) override;
   void end(uint64_t size) override;
 
   void record_id(const ContentId& id);
@@ -47,12 +48,11 @@ class FileSaver final : public guest::FileSink {
   void put_block(uint64_t number, const uint8_t* bytes);
   void add_block(uint64_t number, blocks::BlockId block);
   [[nodiscard]] File last_file() const { return files_.empty() ? File{} : files_.back(); }
-  const blocks::Store& store();
 
   std::filesystem::path folder_;
   uint32_t worker_;
   Record record_;
-  std::optional<blocks::Store> store_;
+  const blocks::Store& store_ = blocks::host_store();
   std::exception_ptr failure_;  // A guest's kernel must not be thrown out of.
 
   uint32_t local_ = 0;

@@ -27,15 +27,26 @@ bool refer_to(const Contents& contents, guest::FileSink& sink) {
   return sent && sink.end_by_reference(*sent, guest::was_sent(*sent));
 }
 
-void export_node(const Node& node, const std::string& path, guest::FileSink& sink) {
+// Returns where the rest begins. A mapping may have stored past the end in the last block, so that is left.
+uint64_t export_stored_blocks(RegularFile& file, guest::FileSink& sink) {
+  const uint64_t end = file.contents().original() != nullptr ? 0 : file.size() / blocks::kBlockBytes;
+  if (end > 0) {
+    file.for_each_block_run([&](uint64_t first, std::span<const BlockId> run) {
+      in_worker([&] { sink.stored_blocks(first, run.first(std::min(run.size(), end - std::min(first, end)))); });
+    });
+  }
+  return end * blocks::kBlockBytes;
+}
+
+void export_node(Node& node, const std::string& path, guest::FileSink& sink) {
   const auto hand_over = [&](uint64_t offset, ByteView bytes) { in_worker([&] { sink.contents(offset, bytes); }); };
   uint64_t size = 0;
   in_worker([&] { sink.begin(path, node.attributes().mode); });
-  if (const auto* file = dynamic_cast<const RegularFile*>(&node)) {
+  if (auto* file = dynamic_cast<RegularFile*>(&node)) {
     if (refer_to(file->contents(), sink)) {
       return;
     }
-    file->contents().for_each_chunk(hand_over);
+    file->contents().for_each_chunk(hand_over, export_stored_blocks(*file, sink));
     size = file->size();
   } else if (const auto* link = dynamic_cast<const Symlink*>(&node)) {
     hand_over(0, as_view(link->target()));

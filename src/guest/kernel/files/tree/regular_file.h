@@ -39,6 +39,7 @@ class RegularFile
   RegularFile(const NodeInfo& info, HostPath original, uint64_t size);
 
   [[nodiscard]] const Contents& contents() const { return contents_; }
+  void for_each_block_run(const BlockList::RunVisitor& visit) { contents_.for_each_block_run(visit); }
   [[nodiscard]] uint64_t size() const { return contents_.size(); }
   // For an offset within the file. Only those of the guest's own making count as holes, never the host's.
   [[nodiscard]] uint64_t next_data(uint64_t offset) const;
