@@ -174,7 +174,8 @@ std::string to_json_text(const Document& document, int indent) {
     if (!document.cluster_file_is_hint || document.ended) {
       json.erase("cluster_file_is_hint");
     }
-    if (document.cause == FailureCause::kOther || document.status != "failed" || document.ended) {
+    if (document.cause == FailureCause::kOther || document.status != "failed" ||
+        (document.ended && document.cause != FailureCause::kMissingFiles)) {
       json.erase("cause");
     }
     json["verdict"] = verdict_of(document);
