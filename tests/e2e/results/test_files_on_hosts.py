@@ -1,5 +1,6 @@
 """Guests' files are saved on the hosts. `keep` and a limit choose those for the folder, and `files` fetches the rest."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -135,6 +136,38 @@ def test_the_records_have_no_contents_and_equal_blocks_are_stored_once(simclock)
 
     assert bytes_in("records/*") + bytes_in("agents/*/runs/*/records/*") < MIB
     assert all(4 * MIB <= bytes_in(f"agents/host{host}/runs/*/files/*/*") < 4.2 * MIB for host in [0, 1])
+
+
+def test_the_end_writes_and_copies_no_pack_that_a_checkpoint_has(simclock):
+    scenario = random_writers(16 * MIB, keep="none")
+    scenario["guests"]["db"]["run"][0]["command"][-1] += "; import time; time.sleep(3)"
+    with simclock.held_at(2):
+        run = simclock.start(scenario, hosts=2, cores=1, checkpoint_every="50ms")
+        wait_for(lambda: any(line["checkpoint_ns"] == 2e9 for line in run.progress), "a checkpoint")
+        # While they are open, no new file can get their inodes.
+        held = []
+        for pack in live_glob(run.dir, "agents/*/runs/*/checkpoints/*/pack-*"):
+            with contextlib.suppress(FileNotFoundError):
+                held.append(pack.open("rb"))
+    run.wait()
+    inodes = {os.fstat(pack.fileno()).st_ino for pack in held}
+    for host in [0, 1]:
+        packs = [pack.stat() for pack in live_glob(run.dir, f"agents/host{host}/runs/*/files/*/pack-*")]
+        assert sum(pack.st_size for pack in packs if pack.st_ino in inodes) > 12 * MIB
+    assert not live_glob(run.dir, "agents/*/runs/*/checkpoints")
+
+
+def test_a_file_keeps_no_other_data_that_lay_between_its_blocks(simclock):
+    script = """
+import os, random
+log, other = open("log", "wb", 0), open("/tmp/other", "wb", 0)
+for block in range(64):
+    log.write(random.Random(block).randbytes(4096)), os.fsync(log.fileno())
+    other.write(random.Random(-1 - block * 1.5).randbytes(1 << 17)), os.fsync(other.fileno())
+"""
+    run = simclock.run({"duration": "60s", "guests": {"db": {"run": [{"command": ["python3", "-c", script]}]}}})
+    assert (run.files("db") / "log").read_bytes() == b"".join(Random(block).randbytes(4096) for block in range(64))
+    assert sum(file.stat().st_size for file in live_glob(run.dir, "agents/*/runs/*/files/*/*")) < MIB
 
 
 def spoil(file):
