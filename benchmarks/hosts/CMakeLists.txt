@@ -4,3 +4,6 @@ set_target_properties(keep-step PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BI
 
 add_executable(chatter chatter.c)
 target_compile_definitions(chatter PRIVATE _DEFAULT_SOURCE)
+
+add_executable(delay-line delay_line.cpp)
+set_target_properties(delay-line PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
