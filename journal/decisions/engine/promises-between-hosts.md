@@ -1,0 +1,53 @@
+# Promises to be quiet between hosts
+
+## Problem
+[Quiet promises](quiet-promises.md) worked only within one memory. Between hosts every clock crept by one lookahead a flight, unless all hosts were idle for four lookaheads, and a skip then cost two more flights.
+On eight real hosts, Ceph's first second had 358 packets and one or two guests at work, and took 37,000 flights on its critical path.
+
+## The limit
+No guest may run past its horizon, and only running a guest tells whether it will send. So whenever the next event is on another host than the last, and more than a lookahead later, it must wait for one flight.
+Two hosts that are both busy gain one lookahead a flight. A host that is busy alone need not wait at all.
+
+## Options
+| Option | Outcome |
+| --- | --- |
+| Make skips cheaper, and take them after shorter gaps | A skip needs every clock to have passed every packet, so it takes two flights, and wakes every worker. Not built. |
+| Promises with counts of the packets sent and received, for each pair | A count means nothing once a host is replayed, since its packets come in another order. Not built. |
+| The sender keeps a packet as its own event until the receiver has it | A second flight for each packet. Not built. |
+| The sender *books* when its packets are due, and the receiver's clock is the acknowledgement | Chosen. Instants mean the same to a stand-in. |
+| Tell an idle host only when its own event is near | A packet may wake it first, and it would then wait one more flight for the others' news. In a loaded store that is nearly every lookahead. Not built. |
+
+The relay writes the result on the boards of remote workers, under its own stamp. So `QuietHorizon` needed no change, and `Pacer` three lines.
+
+## Measurements
+Each is a single run on eight real hosts of four cores, 1.2 to 3.4 ms apart, of which some lost one or two cores to their hypervisor.
+
+| | 0.14.0 | With promises |
+| --- | --- | --- |
+| corvid-ceph's first 2 s | 113 s | 57 s |
+| Flights on its critical path; messages from each host | About 37,000; 300,000 | 10,700; 60,000 |
+| Its slowdown while clients write | 490 | 413 |
+| corvid-mesh with 128 nodes, first 2 s | 31.9 s | 19.9 s |
+| Flights on its critical path, to 2.9 s | 28,000 | 13,800 |
+
+BENCH
+
+## What stands in the way
+While data moves, several hosts are busy in every lookahead, and there is one flight for each 20 µs as before. Each is the worst of about 55 messages, of which half fly within 1.5 ms, 90% within 5.3 and 99% within 16.
+So a flight costs 5.5 ms, and 58% of the path is lateness beyond the least round trip. Most of that is one host's late waking. Relays are 10%, and waking workers 9%.
+
+We looked for more lookahead in a sender's full uplink, since nothing new can leave it for a while. But each receiver acknowledges through an empty one, and no other host can know where its next packet will go.
+
+## Thrift
+Among 40 hosts, writing to all takes longer than the workers need for a lookahead. A message in mid-round would double the messages and hold up the one that counts. So a relay waits, for as long as its last such
+messages took, before it tells of progress that is still going on, or of less than a lookahead. We did not time this by itself: it was built by arithmetic, from 90 µs of CPU time for each message on real hosts.
+
+## Replays
+Three rules were needed.
+
+- A host's promises hold only together. So a stand-in's take the place of the lost host's only once none of its clocks is behind. Its relay calls its quiet workers, so that their clocks get there.
+- A feed books everything that the feeder has seen each worker pass. The stand-in may have an older promise from that worker than the feeder has.
+- A stand-in books the packets that it repeats, for the same reason.
+
+At first it merged those into its last booking. That one might reach far ahead, so a resting worker seemed busy for ever, and the run hung. All tests with real workers passed.
+Drawn schedules of real relays and pacers (`promise_schedules_test.cpp`) hung in about one of 25, and in none of 1,500 afterwards.
