@@ -40,9 +40,9 @@ A direct message's clock now counts only as far as the tree's does.
 | Messages between relays for each packet | 40 hosts | 120 hosts |
 | --- | --- | --- |
 | Pairs | 5.5 | Not counted |
-| The tree | 0.23 | 0.68 |
+| The tree | 0.24 | 0.69 |
 
-TREEBENCH
+On a quiet machine that makes 0.40 and 1.6 TCP segments for each packet, with the coordinator's and all acknowledgements. The slowdowns are 1.2 and 4.5.
 
 On 120 hosts, three fifths of the segments that were left were the kernel's probes on 7,000 idle links. Links beyond a branch now have none, since the run waits for one only when something has been sent on it.
 Their beats remain, and so do the connections.

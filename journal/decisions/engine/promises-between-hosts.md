@@ -30,7 +30,18 @@ Each is a single run on eight real hosts of four cores, 1.2 to 3.4 ms apart, of 
 | corvid-mesh with 128 nodes, first 2 s | 31.9 s | 19.9 s |
 | Flights on its critical path, to 2.9 s | 28,000 | 13,800 |
 
-BENCH
+On a quiet machine, `benchmarks/distant_hosts.py` puts eight agents an even 2 ms apart. There the same mesh, in one run of each side by side, gave these slowdowns.
+
+| | 0.14.0 | With promises |
+| --- | --- | --- |
+| From 8 s to 30 s, when it is steady | 5.4 | 4.1 |
+| Its first 33 s | 6.9 | 5.2 |
+| Messages for each virtual second | 335,000 | 46,000 |
+
+We had hoped for ten times. But a steady mesh has about 3,500 lone events a second, mostly each on another host than the last, and so is at the limit above. The old skips were nearer to it than we had thought.
+Only foresight could do better: to know, say, that a bare acknowledgement will lead to no packet. That would have to come from each guest's TCP.
+
+corvid-repair with 120 OSDs of 64 MB of random bytes, on eight agents 200 µs apart, had a slowdown of 10 to 14 from the end of loading until we ended it at 46 s. The floor is 4.5. Loading is bound by the cores, at 89.
 
 ## What stands in the way
 While data moves, several hosts are busy in every lookahead, and there is one flight for each 20 µs as before. Each is the worst of about 55 messages, of which half fly within 1.5 ms, 90% within 5.3 and 99% within 16.
@@ -50,4 +61,4 @@ Three rules were needed.
 - A stand-in books the packets that it repeats, for the same reason.
 
 At first it merged those into its last booking. That one might reach far ahead, so a resting worker seemed busy for ever, and the run hung. All tests with real workers passed.
-Drawn schedules of real relays and pacers (`promise_schedules_test.cpp`) hung in about one of 25, and in none of 1,500 afterwards.
+Drawn schedules of real relays and pacers (`promise_schedules_test.cpp`) hung in 19 of the first 486, and in none of 1,500 afterwards.

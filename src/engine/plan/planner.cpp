@@ -109,7 +109,10 @@ Plan summary_of(const Cuts& cuts) {
     plan.neighbours[host];
     note(std::max(from, 1U) - 1, cuts.lookahead.of_news);  // A host's workers stand together.
     for (const auto& [to, lookahead] : cuts.lookahead.from[from]) {
-      note(to, lookahead);
+      // A copier runs ahead of its host's guests, which wait only for the whole way through it.
+      if (!std::ranges::binary_search(cuts.copiers, from)) {
+        note(to, lookahead);
+      }
       if (const uint32_t other = plan.workers[to].host; other != host) {
         plan.neighbours[host].insert(other);
         plan.neighbours[other].insert(host);
