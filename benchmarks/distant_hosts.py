@@ -71,7 +71,7 @@ def main() -> None:
             hosts.append({"address": f"127.0.0.1:{port + 1}"})
         (folder / "cluster.json").write_text(json.dumps({"key_file": "key", "hosts": hosts}))
         time.sleep(1)
-        flags = ["--cluster", folder / "cluster.json", "--placement", "spread", "--out", folder / "results"]
+        flags = ["--cluster", f"{folder}/cluster.json", "--placement", "spread", "--out", f"{folder}/results"]
         with (folder / "log").open("w") as log:
             run = keep(subprocess.Popen([simclock, "run", *options.words, *flags], stdout=log, stderr=log))
         with suppress(subprocess.TimeoutExpired):
