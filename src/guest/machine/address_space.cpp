@@ -96,6 +96,11 @@ Result<uint64_t> AddressSpace::map(const MapRequest& request) {
     return Errno{EACCES};
   }
   const uint64_t start = TRY(place(request.address, length, request.flags));
+  // The kernel's own small mappings get here in a full slot. They would not make any other space roam either.
+  if (keeps_to_yard() && !slot().user().contains(start) && !kLowMemory.contains(start) &&
+      (!shared || start != slot().yard().start)) {
+    return Errno{ENOMEM};
+  }
   const Region region{.range = {start, start + length},
                       .file = request.file,
                       .offset = request.file ? request.offset : 0,
@@ -383,7 +388,7 @@ Status AddressSpace::discard(Range range) {
     return Errno{ENOMEM};
   }
   release_pages(range);
-  madvise(range.data(), range.size(), MADV_DONTNEED);
+  host_memory::discard(range);
   SpaceCode::forget(*this, range);
   for (const Region& region : regions_.overlapping(range)) {
     if (region.file) {
@@ -439,7 +444,7 @@ void AddressSpace::note_locks_in(Range range) const {
 
 Result<std::shared_ptr<AddressSpace>> AddressSpace::fork() {
   auto child = std::make_shared<AddressSpace>(hosts_, has_low_memory_);
-  child->roams_ = roams_;
+  child->reach_ = reach_;
   child->has_shared_memory_ = has_shared_memory_;
   child->layout = layout;
   child->lineage_.founder = lineage_.founder;

@@ -97,6 +97,7 @@ class AddressSpace {
   // Every wake-up reads these and the first public members, so they share two cache lines.
   HostProcesses& hosts_;
   HostProcess* host_ = nullptr;
+  Reach reach_ = Reach::kSlot;
 
  public:
   // Only for Machine::new_address_space and fork.
@@ -124,11 +125,15 @@ class AddressSpace {
   // Its private, writable pages count as touched.
   void populate(Range range);
 
-  // A space that roams has a host process of its own, and may also use low memory and its slot's surroundings.
+  // A space that roams may also use low memory and its slot's surroundings.
   [[nodiscard]] bool must_roam_for(const MapRequest& request) const;
   [[nodiscard]] bool must_roam_for(const RemapRequest& request) const;
-  // It may lack the turn after either of these.
   void roam();
+  // The kernel must call `leave_yard` before any step that could need more than Reach::kYard has.
+  [[nodiscard]] bool keeps_to_yard() const { return reach_ == Reach::kYard; }
+  [[nodiscard]] bool may_need_more_than_yard(const MapRequest& request) const;
+  // It may lack the turn after either of these.
+  void leave_yard();
   void leave_worker_if_crowded() { hosts_.move_out_if_crowded(*this); }
 
   // The child does not have the turn.
@@ -150,7 +155,8 @@ class AddressSpace {
   // Whether it has ever had a shared mapping that it could write to.
   [[nodiscard]] bool has_shared_memory() const { return has_shared_memory_; }
   [[nodiscard]] const Lineage& lineage() const { return lineage_; }
-  [[nodiscard]] bool roams() const { return roams_; }
+  [[nodiscard]] Reach reach() const { return reach_; }
+  [[nodiscard]] bool roams() const { return reach_ != Reach::kSlot; }
 
   ProgramLayout layout;
   TouchedPages touched;
@@ -226,7 +232,6 @@ class AddressSpace {
   Result<uint64_t> move_mapping(const Region& source, const RemapRequest& request);
 
   bool has_low_memory_;
-  bool roams_ = false;
   bool has_shared_memory_ = false;
   RegionTable regions_;
   std::vector<Range> omitted_;  // By its fork. The host has them until `finish_fork`.

@@ -7,9 +7,10 @@
 //   0xef000000   translated code
 //   5.5 GiB      the tables that it writes, then the worker's code, data and heap
 //   64 GiB       nothing, but for a process that roams
+//   1 TiB        the annexes
 //   below 4 TiB  the packed arenas
 //   4 TiB        the slots, unevenly spaced. In each: the break, mappings, the stack, the vDSO and the arena, with gaps
-//                Between them, the annexes
+//                After each, its yard
 //   124 TiB      the worker's own mappings and stack
 //
 // Truncated pointers and small numbers lead into the first 4 GiB, so nothing of ours can be written there.
@@ -87,6 +88,7 @@ inline constexpr Range kPackedArenas{kAllSlots.start - 2 * kGiB, kAllSlots.start
 static_assert(guest::kSlotCount * kPackedArenaBytes <= kPackedArenas.size());
 inline constexpr Range kSlotsAndPackedArenas{kPackedArenas.start, kAllSlots.end};
 inline constexpr Range kBelowArenas{64 * kGiB, kPackedArenas.start};
+inline constexpr Range kAnnexes{1024 * kGiB, kBelowArenas.end};
 inline constexpr Range kGuestsHighAddresses{kBelowArenas.start, kAllSlots.end};
 inline constexpr uint64_t kVdsoBytes = 2 * kPageSize;
 // A guest may read its vDSO, and the Fence must tell that from its arena. vdso.lds knows this.
@@ -100,6 +102,15 @@ inline constexpr Range kLookups{0x60200000, 0x60600000};
 inline constexpr Range kTranslations{0xef000000, 0xfec00000};
 inline constexpr Range kTables{0x1'6000'0000, 0x1'6020'0000};
 inline constexpr Range kReturnStops{kTables.end, kTables.end + 256 * kKiB};
+
+// How much the host has mapped of a space. A guest cannot tell the last two apart.
+enum class Reach : uint8_t {
+  kSlot,
+  // It roams, but only for one shared mapping of a file, as LMDB's of 1 TiB is. That starts in its yard, and what lies
+  // further is past the file's end. So the host maps no more than the yard, and the space can stay in the worker.
+  kYard,
+  kAnywhere,  // It needs a host process of its own.
+};
 
 class Slot {
  public:
@@ -119,11 +130,10 @@ class Slot {
     return {start, start + kPackedArenaBytes};
   }
   [[nodiscard]] constexpr Range vdso() const { return {arena_ - kGapAfterVdso - kVdsoBytes, arena_ - kGapAfterVdso}; }
-  // It need not lie within the slot.
-  [[nodiscard]] constexpr Range annex() const {
-    const uint64_t start = base_ + kAnnexOffsets[number() % kGroupSize] + kHugePageSize;
-    return {start, start + kLowMemory.end};
-  }
+  // Where the worker has its low memory.
+  [[nodiscard]] Range annex() const;
+  // The start of its surroundings, where the worker has nothing else. See Reach.
+  [[nodiscard]] constexpr Range yard() const { return {whole().end, whole().end + kYardBytes}; }
   // What the guest may map and unmap.
   [[nodiscard]] constexpr Range user() const { return {base_, base_ + kProgramBytes - kPageSize}; }
   // All that belongs to one process.
@@ -151,15 +161,12 @@ class Slot {
 
   // For each slot of a group, room after it that is no power of two from any program's addresses.
   static constexpr std::array<uint64_t, kGroupSize> kArenaOffsets{188 * kGiB, 180 * kGiB, 312 * kGiB};
-  // The last of a group has more such room than its arena takes.
-  static constexpr std::array<uint64_t, kGroupSize> kAnnexOffsets{2 * kStride + 320 * kGiB, kStride + 322 * kGiB,
-                                                                  308 * kGiB};
+  static constexpr uint64_t kYardBytes = 80 * kGiB;
 
   uint64_t base_;
   uint64_t arena_;
 };
 
-static_assert(Slot(guest::kSlotCount - 1).whole().end <= kAllSlots.end);
-static_assert(Slot(guest::kSlotCount - 2).annex().end <= kAllSlots.end);
+static_assert(Slot(guest::kSlotCount - 1).yard().end <= kAllSlots.end);
 
 }  // namespace simclock::machine

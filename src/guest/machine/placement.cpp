@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include "guest/machine/address_space.h"
+#include "guest/machine/memory/snapshot.h"
 
 namespace simclock::machine {
 namespace {
@@ -15,7 +16,7 @@ constexpr uint64_t kLowestReservationWorthRoaming = 1024 * kGiB;
 
 // Go and V8 reserve their heaps in small closed pieces, with hints that only scatter them. They need not roam for that.
 bool AddressSpace::must_roam_for(const MapRequest& request) const {
-  if (roams_ || request.length > kAllSlots.size()) {
+  if (roams() || request.length > kAllSlots.size()) {
     return false;
   }
   const bool fixed = (request.flags & kFixedPlace) != 0;
@@ -47,14 +48,44 @@ bool AddressSpace::grow_down_to(uint64_t address) {
 }
 
 void AddressSpace::roam() {
-  hosts_.move_out_of_worker(*this);
-  roams_ = has_low_memory_ = true;
+  reach_ = Reach::kYard;
   hosts_.note_reach();
+}
+
+bool AddressSpace::may_need_more_than_yard(const MapRequest& request) const {
+  const uint64_t length = page_ceil(request.length);
+  if ((request.flags & MAP_32BIT) != 0 || (request.address != 0 && !slot().user().contains(request.address, length))) {
+    return true;
+  }
+  if ((request.flags & kFixedPlace) != 0) {
+    return request.address == 0;
+  }
+  // Locking would bring its pages in before anything has looked at the file.
+  const bool suits_yard = (request.flags & (MAP_TYPE | MAP_ANONYMOUS | MAP_POPULATE | MAP_LOCKED)) == MAP_SHARED &&
+                          (request.protection & PROT_EXEC) == 0 && lock_of_new_mappings == MemoryLock::kNone &&
+                          regions_.is_free(slot().surroundings().front()) &&
+                          length <= slot().surroundings().front().size();
+  return !suits_yard && !regions_.find_room(length, layout.mapping_ceiling);
+}
+
+void AddressSpace::leave_yard() {
+  hosts_.move_out_of_worker(*this);
+  reach_ = Reach::kAnywhere;
+  has_low_memory_ = true;
+  hosts_.note_reach();
+  const auto map_the_rest = [](void* context) {
+    const AddressSpace& space = *static_cast<AddressSpace*>(context);
+    for (const Region& region : space.regions().overlapping(space.slot().surroundings().front())) {
+      map_afresh(region);
+      space.guard(region);
+    }
+  };
+  HostProcesses::visit(*this, map_the_rest, this);
 }
 
 bool AddressSpace::owns(uint64_t address, uint64_t length) const {
   return slot().user().contains(address, length) || (has_low_memory_ && kLowMemory.contains(address, length)) ||
-         (roams_ && slot().is_surrounded_by(address, length));
+         (roams() && slot().is_surrounded_by(address, length));
 }
 
 Result<uint64_t> AddressSpace::place(uint64_t hint, uint64_t length, int flags) const {
@@ -85,7 +116,7 @@ std::optional<uint64_t> AddressSpace::find_room(uint64_t length, int flags) cons
   }
   std::optional<uint64_t> room = regions_.find_room(length, layout.mapping_ceiling);
   for (const Range side : slot().surroundings()) {
-    if (roams_ && !room) {
+    if (roams() && !room) {
       room = lowest_room(side, length);
     }
   }

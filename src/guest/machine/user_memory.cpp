@@ -17,8 +17,8 @@ constexpr size_t kLargestPiece = 256 * kKiB;
 bool is_reachable(uint64_t address, size_t size) {
   const Slot slot = Slot::holding(reinterpret_cast<uint64_t>(Arena::current));
   return slot.user().contains(address, size) || slot.vdso().contains(address, size) ||
-         kLowMemory.contains(address, size) ||
-         (HostProcesses::holds_roamer() && slot.is_surrounded_by(address, size)) || size == 0;
+         kLowMemory.contains(address, size) || slot.yard().contains(address, size) ||
+         (host_memory::is_alone && slot.is_surrounded_by(address, size)) || size == 0;
 }
 
 // Pages that are not ready are open for as long as one copy lasts.

@@ -6,6 +6,8 @@ from pathlib import Path
 
 import pytest
 
+from support.small_programs import compile_c
+
 ECHO = Path(__file__).parents[3] / "benchmarks/runtimes/echo.go"
 
 # Each argument is a phase: so many wake-ups, or millions of steps, or wake-ups on a stack that lies in low memory.
@@ -109,3 +111,19 @@ def test_processes_that_have_changed_places_come_through_a_hosts_crash(simclock,
     guest = {"run": [{"command": ["sh", "-c", "./phases w6000 s400 w6000; true"]}], "files": [str(phases)]}
     scenario = {"duration": "60s", "guests": {"a": guest | {"count": 2}}}
     simclock.check_crash_changes_nothing(scenario, simclock.start(scenario, cores=1))
+
+
+def test_a_server_that_maps_a_terabyte_of_its_file_stays_in_the_worker(simclock):
+    source = """
+    #include <fcntl.h>
+    #include <sys/mman.h>
+    #include <unistd.h>
+    int main(void) {
+      int file = open("store", O_RDWR | O_CREAT, 0600);
+      char* store = mmap(0, 1L << 40, PROT_READ, MAP_SHARED, file, 0);
+      for (int turn = 0; turn < 100; ++turn) {
+        if (write(file, "s", 1) != 1 || usleep(1000) != 0 || store[turn] != 's') return 1;
+      }
+    }"""
+    run = simclock.run({"duration": "10s", "guests": {"a": {"count": 3, "run": compile_c(simclock, source)}}})
+    assert [run.chores(f"a{index}")["passes_of_the_turn"] for index in range(3)] == [0, 0, 0]

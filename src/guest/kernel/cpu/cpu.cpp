@@ -11,6 +11,7 @@
 #include "guest/kernel/memory/call_inputs.h"
 #include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/memory/page_ins.h"
+#include "guest/kernel/memory/roaming.h"
 #include "guest/kernel/process/call_filter.h"
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/process/seccomp.h"
@@ -137,6 +138,9 @@ SIMCLOCK_INLINE_WHEN_LINKED machine::AddressSpace* Cpu::step(Instant limit) {
   }
   if (std::exchange(last_tid_, thread.tid()) != thread.tid() && !process.has_ring_work && thread.sleep_again()) {
     return nullptr;
+  }
+  if (process.memory && process.memory->keeps_to_yard() && process.memory->has_turn() && may_outgrow_yard(thread)) [[unlikely]] {
+    process.memory->leave_yard();
   }
   if (process.memory && !process.memory->has_turn()) [[unlikely]] {
     return process.memory.get();

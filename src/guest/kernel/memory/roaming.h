@@ -5,7 +5,10 @@
 
 namespace simclock::kernel {
 
-// The call goes on in the new host process. It is put off even if there is no move, so that no guest can tell.
+// For a process that keeps to its yard: whether this thread's next step could need more.
+[[nodiscard]] bool may_outgrow_yard(Thread& thread);
+
+// The call may have to go on in a new host process. It is put off even if there is no move, so that no guest can tell.
 inline SyscallResult roam_and_try_again(Thread& thread) {
   thread.process().memory->roam();
   thread.call.deadline = thread.kernel().now();

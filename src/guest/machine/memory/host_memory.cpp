@@ -103,6 +103,15 @@ void map_or_fail(Range range, int protection, int flags, int descriptor, uint64_
 // Execute-only pages would be unreadable on some hosts and not on others.
 int host_protection(int protection) { return (protection & PROT_EXEC) != 0 ? protection | PROT_READ : protection; }
 
+Range within_reach(Range range) {
+  if (is_alone || Arena::current == nullptr || !kGuestsHighAddresses.contains(range.start) ||
+      kPackedArenas.contains(range.start)) {
+    return range;
+  }
+  const Slot slot = Slot::holding(reinterpret_cast<uint64_t>(Arena::current));
+  return range.within({slot.whole().start, slot.yard().end});
+}
+
 void map_shared(Range arena) {
   map_or_fail(arena, PROT_READ | PROT_WRITE, MAP_SHARED, shared_file, file_offset(arena.start));
   madvise(arena.data(), arena.size(), MADV_DONTDUMP);
@@ -164,31 +173,43 @@ Range first_used_arena_pages(Range range) {
 }
 
 Status map(const Region& region) {
+  const Range range = within_reach(region.range);
+  if (range.empty()) {
+    return {};
+  }
   const int protection = host_protection(region.protection);
   if (region.kind == RegionKind::kVdso) {
-    map_or_fail(region.range, protection, MAP_PRIVATE, shared_file, 0);
+    map_or_fail(range, protection, MAP_PRIVATE, shared_file, 0);
   } else if (region.file) {
     const int descriptor = TRY(region.file->host_descriptor(region.shared && region.may_write));
-    map_or_fail(region.range, protection, region.shared ? MAP_SHARED : MAP_PRIVATE, descriptor, region.offset);
+    map_or_fail(range, protection, region.shared ? MAP_SHARED : MAP_PRIVATE, descriptor, region.offset);
   } else {
-    map_or_fail(region.range, protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    map_or_fail(range, protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     // With a huge page, a guest would seem to have touched more on one host than on another.
-    madvise(region.range.data(), region.range.size(), MADV_NOHUGEPAGE);
+    madvise(range.data(), range.size(), MADV_NOHUGEPAGE);
   }
   return {};
 }
 
 void unmap(Range range) {
+  range = within_reach(range);
   note_change();
-  if (munmap(range.data(), range.size()) != 0) {
+  if (!range.empty() && munmap(range.data(), range.size()) != 0) {
     fail_on_host("unmap a guest's memory");
   }
 }
 
 void protect(Range range, int protection) {
+  range = within_reach(range);
   note_change();
-  if (mprotect(range.data(), range.size(), host_protection(protection)) != 0) {
+  if (!range.empty() && mprotect(range.data(), range.size(), host_protection(protection)) != 0) {
     fail_on_host("protect a guest's memory");
+  }
+}
+
+void discard(Range range) {
+  if (range = within_reach(range); !range.empty()) {
+    madvise(range.data(), range.size(), MADV_DONTNEED);
   }
 }
 
@@ -252,6 +273,7 @@ void check_bus_error(const Region* region, uint64_t address) {
 // madvise reports the holes in these ranges as an error, but still does the rest.
 void exclude_guests_from_fork() {
   madvise(kLowMemory.data(), kLowMemory.size(), MADV_DONTFORK);
+  madvise(kAnnexes.data(), kAnnexes.size(), MADV_DONTFORK);
   madvise(kAllSlots.data(), kAllSlots.size(), MADV_DONTFORK);
 }
 

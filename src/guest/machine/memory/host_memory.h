@@ -35,10 +35,15 @@ void drop_arena(Slot slot);
 // The first run of pages that hold anything in this part of an arena. Empty if there is none.
 Range first_used_arena_pages(Range range);
 
+// Whether this process holds a space of Reach::kAnywhere. If not, other guests may lie round the running one's slot and
+// yard, so the next four go no further.
+inline bool is_alone = false;
+
 // Fails only if the region's file does.
 Status map(const Region& region);
 void unmap(Range range);
 void protect(Range range, int protection);
+void discard(Range range);
 void move(Range from, uint64_t to);
 
 // The opposite of host_address, for the address of a fault.

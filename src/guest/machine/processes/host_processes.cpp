@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "base/buffer_page.h"
+#include "base/error.h"
 #include "guest/machine/address_space.h"
 #include "guest/machine/arena.h"
 #include "guest/machine/memory/host_memory.h"
@@ -68,8 +69,9 @@ void ask_host_if_due() {
 // Calls `act` for each range outside the slot that the calling process's space may use.
 void for_each_outlying_range(Slot slot, void (*act)(Range)) {
   act(kLowMemory);
+  act(slot.yard());
   for (const Range side : slot.surroundings()) {
-    if (HostProcesses::holds_roamer() && !side.empty()) {
+    if (host_memory::is_alone && !side.empty()) {
       act(side);
     }
   }
@@ -207,7 +209,7 @@ void HostProcesses::end_all() {
 
 bool HostProcesses::suits_worker(const AddressSpace& space) const {
   // Only translated code has a Fence.
-  return !isolate_ && is_translated_ && !space.roams() && !is_crowded_with(space.regions().size());
+  return !isolate_ && is_translated_ && space.reach() != Reach::kAnywhere && !is_crowded_with(space.regions().size());
 }
 
 std::vector<AddressSpace*> HostProcesses::spaces() const {
@@ -376,6 +378,10 @@ void HostProcesses::catch_up_store_watch() const {
   }
 }
 
-void HostProcesses::note_reach() const { holds_roamer_ = holder_->space != nullptr && holder_->space->roams(); }
+void HostProcesses::note_reach() const {
+  const bool is_anywhere = holder_->space != nullptr && holder_->space->reach() == Reach::kAnywhere;
+  ensure(!is_anywhere || holder_ != &worker_, "the worker holds a space that roams beyond its yard");
+  host_memory::is_alone = is_anywhere;
+}
 
 }  // namespace simclock::machine

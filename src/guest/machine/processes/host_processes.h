@@ -23,8 +23,6 @@ class HostProcesses {
 
   // Once for each worker.
   static void prepare(bool move_early);
-  // Whether the calling process holds a space that roams.
-  static bool holds_roamer() { return holds_roamer_; }
 
   // Only translated code can run with its low memory displaced.
   HostProcesses(Slot slot, bool isolate, bool is_translated);
@@ -99,7 +97,6 @@ class HostProcesses {
     void* context = nullptr;
     HostProcess* visitor = nullptr;
   };
-  static inline bool holds_roamer_ = false;
   static inline uint32_t free_moves_ = 0;
 
   void bind(AddressSpace& space, HostProcess& host);

@@ -33,39 +33,44 @@ void Fence::mark(Slot slot, int8_t value) {
   mark(slot.vdso(), value);
 }
 
-void Fence::put_round(Slot slot, bool roams) {
+void Fence::put_round(Slot slot, Reach reach) {
   static constinit bool is_own = false;  // A fork inherits this together with the pages.
   const Fence& fence = Translations::lookups().fence;
-  if (slot.whole().start == fence.start_of_slot_ && roams == fence.roams_) [[likely]] {
+  if (slot.whole().start == fence.start_of_slot_ && reach == fence.reach_) [[likely]] {
     return;
   }
-  if (!roams && !is_own) [[likely]] {
-    return Translations::writable_lookups().fence.move_to(slot, false);
+  if (reach != Reach::kAnywhere && !is_own) [[likely]] {
+    return Translations::writable_lookups().fence.move_to(slot, reach);
   }
-  // Nearly every step differs for a space that roams, so its process keeps a fence of its own.
+  // Nearly every step differs for such a space, so its process keeps a fence of its own.
   is_own = true;
   void* own = mmap(const_cast<Fence*>(&fence), sizeof fence, PROT_READ | PROT_WRITE,
                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
   if (own == MAP_FAILED) {
     fail_on_host("give a guest's process its own fence");
   }
-  static_cast<Fence*>(own)->move_to(slot, roams);
+  static_cast<Fence*>(own)->move_to(slot, reach);
   if (mprotect(own, sizeof fence, PROT_READ) != 0) {
     fail_on_host("protect a guest's fence");
   }
 }
 
-void Fence::move_to(Slot slot, bool roams) {
+void Fence::move_to(Slot slot, Reach reach) {
   start_of_slot_ == 0 ? steps.fill(-1) : mark(Slot::holding(start_of_slot_), -1);
+  if (reach_ == Reach::kYard) {
+    mark(Slot::holding(start_of_slot_).yard(), -1);
+  }
   mark(kLowMemory, 0);
   mark(slot, 0);
-  if (roams) {
+  if (reach == Reach::kYard) {
+    mark(slot.yard(), 0);
+  } else if (reach == Reach::kAnywhere) {
     for (const Range side : slot.surroundings()) {
       mark(side, 0);
     }
   }
   start_of_slot_ = slot.whole().start;
-  roams_ = roams;
+  reach_ = reach;
 }
 
 std::optional<CaughtSignal> Fence::fault_of(const Decoded& decoded, const Context& context) const {

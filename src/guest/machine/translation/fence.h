@@ -22,7 +22,7 @@ class alignas(kPageSize) Fence {
   static constexpr uint32_t kLoadBytes = 16;
 
   // For the one that the calling process's translations use.
-  static void put_round(Slot slot, bool roams);
+  static void put_round(Slot slot, Reach reach);
   [[nodiscard]] bool shuts_out(uint64_t address) const {
     return address < kUserAddressLimit && steps[address >> kStepBits] != 0;
   }
@@ -37,13 +37,13 @@ class alignas(kPageSize) Fence {
   std::array<int8_t, (kUserAddressLimit >> kStepBits) + 2> steps;
 
  private:
-  void move_to(Slot slot, bool roams);
+  void move_to(Slot slot, Reach reach);
   void mark(Range range, int8_t value);
   void mark(Slot slot, int8_t value);
 
   // It lies in memory that starts as zeros.
   uint64_t start_of_slot_;
-  bool roams_;
+  Reach reach_;
 };
 
 }  // namespace simclock::machine::translation

@@ -55,6 +55,12 @@ TEST(Layout, NothingElseLiesWhereADisplacedAddressCanLead) {
   }
 }
 
+TEST(Layout, AYardHoldsNothingOfAnotherSlot) {
+  for (uint32_t number = 0; number + 1 < guest::kSlotCount; ++number) {
+    ASSERT_LE(Slot(number).yard().end + kGiB, Slot(number + 1).whole().start) << number;
+  }
+}
+
 TEST(Layout, NoTwoCopiesOfAVariableAreARoundDistanceApart) {
   for (uint32_t high = 1; high < guest::kSlotCount; ++high) {
     for (uint32_t low = 0; low < high; ++low) {
