@@ -1,4 +1,4 @@
-foreach(name workloads growth switching first_touches)
+foreach(name workloads growth switching first_touches locks)
   add_executable(machine-${name} ${name}.c)
   set_target_properties(machine-${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
   target_compile_definitions(machine-${name} PRIVATE _GNU_SOURCE)

@@ -139,7 +139,8 @@ SIMCLOCK_INLINE_WHEN_LINKED machine::AddressSpace* Cpu::step(Instant limit) {
   if (std::exchange(last_tid_, thread.tid()) != thread.tid() && !process.has_ring_work && thread.sleep_again()) {
     return nullptr;
   }
-  if (process.memory && process.memory->keeps_to_yard() && process.memory->has_turn() && may_outgrow_yard(thread)) [[unlikely]] {
+  if (process.memory && process.memory->keeps_to_yard() && process.memory->has_turn() && may_outgrow_yard(thread))
+      [[unlikely]] {
     process.memory->leave_yard();
   }
   if (process.memory && !process.memory->has_turn()) [[unlikely]] {
