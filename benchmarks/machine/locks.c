@@ -9,7 +9,9 @@
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER, adaptive = PTHREAD_ADAPTIVE_MUTEX_INITIALIZER_NP;
 static pthread_spinlock_t spin;
 static int kind, hold, between, turns;
-static void compute(int ns) { for (int step = 0; step < ns; ++step) __asm__ volatile(".rept 40; nop; .endr"); }
+static void compute(int ns) {
+  for (int step = 0; step < ns; ++step) __asm__ volatile(".rept 40; nop; .endr");
+}
 static void* work(void* seed) {
   unsigned long x = (unsigned long)seed;
   for (int turn = 0; turn < turns; ++turn) {
@@ -21,12 +23,19 @@ static void* work(void* seed) {
   }
   return 0;
 }
-static double now(void) { struct timespec t; clock_gettime(CLOCK_MONOTONIC, &t); return t.tv_sec * 1e9 + t.tv_nsec; }
+static double now(void) {
+  struct timespec t;
+  clock_gettime(CLOCK_MONOTONIC, &t);
+  return t.tv_sec * 1e9 + t.tv_nsec;
+}
 int main(int count, char** arguments) {
   if (count != 5 || atoi(arguments[1]) < 1 || atoi(arguments[1]) > 8) {
     return 2;
   }
-  int threads = atoi(arguments[1]); kind = atoi(arguments[2]); hold = atoi(arguments[3]); between = atoi(arguments[4]);
+  int threads = atoi(arguments[1]);
+  kind = atoi(arguments[2]);
+  hold = atoi(arguments[3]);
+  between = atoi(arguments[4]);
   pthread_spin_init(&spin, 0);
   turns = 20000000 / (threads * hold + between + 100) / (threads > 2 ? 2 : 1);
   pthread_t handles[8];
