@@ -19,6 +19,7 @@
 #include "cluster/coordinator/commands.h"
 #include "cluster/coordinator/contact.h"
 #include "cluster/detached/detaching.h"
+#include "cluster/detached/freeing.h"
 #include "cluster/detached/onlooker.h"
 #include "cluster/results/results_folder.h"
 #include "records/analysis/shadow_layout.h"
@@ -378,6 +379,21 @@ void add_collect(CLI::App& app) {
   });
 }
 
+void add_free(CLI::App& app) {
+  const auto options = std::make_shared<ExistingRun>();
+  CLI::App& command =
+      *app.add_subcommand("free", "Keep a running run's records in this folder, to free its hosts' disks");
+  options->add_to(command);
+  command.callback([options] {
+    refuse_links(options->results);
+    const std::string archives = cluster::free_hosts({.results = options->results,
+                                                      .cluster_file = options->cluster_file,
+                                                      .other_runs = other_runs_of(options->results, false)},
+                                                     options->run);
+    fmt::print("Keep {}: it now counts as a copy of the run's records.\n{}\n", options->results.string(), archives);
+  });
+}
+
 }  // namespace
 
 void add_run_commands(CLI::App& app) {
@@ -386,6 +402,7 @@ void add_run_commands(CLI::App& app) {
   add_attach(app);
   add_stop(app);
   add_collect(app);
+  add_free(app);
 }
 
 }  // namespace simclock::cli

@@ -174,7 +174,8 @@ void Audit::on_proposed(const Ledger& ledger) {
     const Instant fates = each.shown_until > kStart ? each.shown_until + records::kInterval : kStart;
     return std::min(std::max(fates, each.checkpoint.at), toy_guests().end());
   };
-  expect_recorded(goes_on ? reach(before) : kStart, reach(ledger), logs);
+  const Instant freed_until = ledger.shelf.freed_epoch > 0 ? ledger.end_of_epoch(ledger.shelf.freed_epoch) : kStart;
+  expect_recorded(std::max(freed_until, goes_on ? reach(before) : kStart), reach(ledger), logs);
   if (kStart < ledger.checkpoint.at && ledger.checkpoint.at < kNever) {
     check_checkpoint(goes_on && ledger.checkpoint != before.checkpoint);
   }
@@ -223,8 +224,8 @@ void Audit::check_lineage(const Ledger& ledger) {
   const auto [older, newer] = std::ranges::minmax(committed_, proven->second, {}, &Ledger::version);
   EXPECT_GE(newer.shown_until, older.shown_until);
   EXPECT_GE(newer.checkpoint, older.checkpoint);
-  const std::vector<StoredFile> kept = newer.results();
-  for (const StoredFile& log : older.results()) {
+  const std::vector<StoredFile> kept = newer.with_final_files(newer.logs_between(0, UINT32_MAX));
+  for (const StoredFile& log : older.with_final_files(older.logs_between(0, UINT32_MAX))) {
     const auto later = std::ranges::find(kept, log.name, &StoredFile::name);
     EXPECT_TRUE(later != kept.end() && later->length >= log.length) << log.name << " was committed and then lost";
   }

@@ -33,6 +33,7 @@ std::string details_of(const Trouble& trouble) { return trouble.reason; }
 std::string details_of(const Stall& stall) { return stall.describe(); }
 std::string details_of(const Accepted& answer) { return std::to_string(answer.sequence); }
 std::string details_of(const Logged& logged) { return fmt::format("{} bytes", logged.log.length); }
+std::string details_of(const Merged& answer) { return fmt::format("{}[{}]", answer.volume.name, answer.volume.length); }
 std::string details_of(const Start& start) { return fmt::format("from {} s", seconds_of(start.from.at)); }
 std::string details_of(const Checkpointed& answer) {
   return fmt::format("{} s, fits {}", seconds_of(answer.at), answer.fits);

@@ -5,8 +5,10 @@
 #include <algorithm>
 
 #include "base/disk_reserve.h"
+#include "base/hash.h"
 #include "base/on_exit.h"
 #include "base/parallel.h"
+#include "cluster/agent/file_answer.h"
 #include "cluster/agent/machine.h"
 #include "cluster/agent/rereading.h"
 #include "cluster/protocol/election.h"
@@ -88,6 +90,45 @@ void Copier::obtain(Obtain request) {
                  ? Obtained{.id = request.id, .fits = false}
                  : throw;
     }
+  });
+}
+
+std::optional<std::string> Copier::read_small_log(const Wanted& wanted, RemoteFiles& remote,
+                                                  const std::stop_token& stop) {
+  const StoredFile& log = wanted.file;
+  const ReadRequest request{log.name, 0, log.length, log.checksum};
+  std::string bytes;
+  const auto take = [&](ByteView chunk) { bytes += as_text(chunk); };
+  const auto is_sound = [&] { return bytes.size() == log.length && hash64(as_view(bytes)) == log.checksum; };
+  for (FileAnswer own(store_.folder(), request); !own.is_complete();) {
+    own.go_on(take);
+  }
+  for (auto source = wanted.sources.begin(); !is_sound() && source != wanted.sources.end(); ++source) {
+    bytes.clear();
+    remote.read(*source, request, take, stop);
+  }
+  return is_sound() && !stop.stop_requested() ? std::optional(std::move(bytes)) : std::nullopt;
+}
+
+void Copier::merge(Merge request) {
+  post([this, request = std::move(request)](const std::stop_token& stop) {
+    Merged answer{{request.volume}};
+    std::vector<StoredFile> logs;
+    std::ranges::transform(request.logs, std::back_inserter(logs), &Wanted::file);
+    constexpr size_t kConnections = 8;
+    RemoteFiles remote(assignment_.session->address_book, kConnections);
+    try {
+      const auto read = [&](size_t log) {
+        demand_room(Obtain::Purpose::kNewCheckpoint, logs[log].length);
+        return read_small_log(request.logs[log], remote, stop);
+      };
+      answer.volume = write_volume(store_, request.volume, logs, read).value_or(answer.volume);
+    } catch (const NoRoom&) {
+      return answer;
+    } catch (const std::runtime_error&) {
+      return answer;  // What the run cannot do without meets the same disk and network, and reports them.
+    }
+    return answer;
   });
 }
 

@@ -18,6 +18,7 @@ class Copier {
          size_t threads);
 
   void obtain(Obtain request);
+  void merge(Merge request);
   // For a list of pieces to keep that a later request may add to.
   void prune(Pruning pruning);
   // Checks and syncs the pieces that this host's workers wrote, and then gives the answer.
@@ -31,6 +32,7 @@ class Copier {
   void post(std::function<decltype(Notice::body)(const std::stop_token&)> job);
   Obtained obtain_all(const Obtain& request, const std::stop_token& stop);
   void obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFiles& remote, const std::stop_token& stop);
+  std::optional<std::string> read_small_log(const Wanted& wanted, RemoteFiles& remote, const std::stop_token& stop);
   void demand_room(Obtain::Purpose purpose, uint64_t bytes);
   // Returns their names.
   std::vector<std::string> check_new(const std::vector<StoredFile>& files, const std::stop_token& stop);

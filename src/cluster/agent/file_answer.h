@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/stream_hash.h"
+#include "cluster/store/volume.h"
 #include "cluster/transport/greeting.h"
 
 namespace simclock::cluster {
@@ -26,9 +27,13 @@ class FileAnswer {
   [[nodiscard]] bool read(uint64_t offset, uint64_t length, const Send& take) const;
   // Returns false if the file cannot have the request's checksum.
   bool go_on_checking();
+  // Returns false if no other volume has the log.
+  bool turn_to_next_volume();
 
   std::filesystem::path folder_;
   ReadRequest left_;
+  FilePlace place_{left_.name};
+  std::optional<std::vector<FilePlace>> other_places_;
   std::optional<bool> mends_;
   StreamHash checked_;
 };

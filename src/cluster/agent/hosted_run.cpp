@@ -405,7 +405,10 @@ void HostedRun::prune(Epoch epoch, const Prune& order) {
         work_->bulk_copier.prune({kept, epoch});
       }
     }
-    janitor_.post([this, ledger = accepted->ledger](const auto&) { store_.drop_abandoned_records(ledger); });
+    // A later ledger may have merged or freed logs, and yet never be committed.
+    if (accepted->ledger.shelf.revision == order.shelf) {
+      janitor_.post([this, ledger = accepted->ledger](const auto&) { store_.drop_abandoned_records(ledger); });
+    }
   }
 }
 
@@ -416,7 +419,8 @@ void HostedRun::carry_out(Work& work, Order& order) {
     }
   };
   std::visit(
-      Overloaded{[](const Prepare&) {}, [&](const Commit& proposal) { commit(work, proposal); },
+      Overloaded{[](const Prepare&) {},
+                 [&](const Commit& proposal) { commit(work, proposal); },
                  [&](const Confirm& request) { confirm(work, request); },
                  [&](Obtain& request) {
                    if (&work == rehearsal_.get()) {
@@ -442,7 +446,10 @@ void HostedRun::carry_out(Work& work, Order& order) {
                      foreman.go_on(start, std::exchange(survivors_, {}));
                    }
                  },
-                 [](const CallRoll&) {}, [](const Probe&) {}, [](const HostList&) {}, [](const HostAnswer&) {},
+                 [](const CallRoll&) {},
+                 [](const Probe&) {},
+                 [](const HostList&) {},
+                 [](const HostAnswer&) {},
                  [](const Release&) {},
                  [&](const Permit& permit) {
                    with_runner([&](Runner& runner) { runner.permit(permit.until, permit.replaces); });
@@ -452,6 +459,7 @@ void HostedRun::carry_out(Work& work, Order& order) {
                  [&](const Hold& hold) { with_runner([&](Runner& runner) { runner.hold(hold); }); },
                  [&](const EndHold& end) { with_runner([&](Runner& runner) { runner.end_hold(end); }); },
                  [&](const Prune& request) { prune(order.epoch, request); },
+                 [&](Merge& request) { work.rereader.merge(std::move(request)); },
                  [&](const Rehearse& request) { rehearse(work, request); },
                  [&](const List&) {
                    work.stocktaker.tell();

@@ -4,6 +4,7 @@
 #include "cluster/protocol/election.h"
 #include "cluster/store/parity.h"
 #include "cluster/store/sent_store.h"
+#include "cluster/store/volume.h"
 
 namespace simclock::cluster {
 namespace {
@@ -61,13 +62,18 @@ SoundCopies check_copies(const CopyCheck& request, const std::filesystem::path& 
   };
   check(kSetupFile, [&](const auto&) { return stored_setup_checksum(folder).has_value(); });
   for (const StoredFile& log : request.logs) {
-    StreamHash checksum;
-    const auto add = [&](ByteView chunk) {
-      checksum.add(chunk);
-      on_progress();
+    const auto is_at = [&](const FilePlace& place) {
+      StreamHash checksum;
+      const auto add = [&](ByteView chunk) {
+        checksum.add(chunk);
+        on_progress();
+      };
+      drop_from_cache(folder / place.file);
+      return read_copy(folder / place.file, place.offset, log.length, add) && checksum.value() == log.checksum;
     };
-    check(log.name,
-          [&](const auto& path) { return read_copy(path, 0, log.length, add) && checksum.value() == log.checksum; });
+    check(log.name, [&](const auto&) {
+      return is_at({log.name}) || std::ranges::any_of(places_in_volumes(folder, log.name, log.length), is_at);
+    });
   }
   for (const ContentId& id : request.sent) {
     check(sent_file_name(id), [&](const auto&) { return SentStore(folder, on_progress).holds(id); });

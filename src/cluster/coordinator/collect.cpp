@@ -170,7 +170,7 @@ void try_guessed_ledger(const Ledger& ledger, const ResultsFolder& folder, Site&
   }
 }
 
-// In a run that goes on, what seems lost may have moved to a host that has joined since the survey.
+// In a run that goes on, what seems lost may since have been merged or freed, or have moved to a new host.
 std::optional<AddressBook> hosts_with_new_members(const Site& surveyed) {
   const AddressBook& found = surveyed.address_book();
   if (found.is_local || surveyed.ledger().outcome) {
@@ -180,7 +180,8 @@ std::optional<AddressBook> hosts_with_new_members(const Site& surveyed) {
   add_addresses(site.address_book().addresses, found.addresses);
   site.survey_run();
   if (site.ledger().version <= surveyed.ledger().version ||
-      std::ranges::includes(surveyed.ledger().members(), site.ledger().members())) {
+      (std::ranges::includes(surveyed.ledger().members(), site.ledger().members()) &&
+       site.ledger().shelf == surveyed.ledger().shelf)) {
     return std::nullopt;
   }
   std::erase(site.address_book().addresses, HostAddress{});
@@ -250,6 +251,9 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   gatherer.reread_from_folder(followed.value_or(FolderLogs::Mark{}));
   gatherer.take_files_from(files_of_hosts(folder, site, contacts, setup));
   Ledger ledger = guessed ? *guessed : choose_saved_ledger(votes, gatherer, summary);
+  if (const auto lack = gatherer.lack_of_freed_records(ledger)) {
+    throw std::runtime_error(*lack);
+  }
   const auto conflict = gatherer.conflict_with(ledger);
   if (const auto forgotten = find_forgotten_records(ledger, summary); !conflict && !forgotten) {
     take_back_findings(summary);

@@ -108,6 +108,9 @@ Summary Coordinator::run(Beginning beginning, const std::function<int()>& interr
     remove_failed_try();
     return reporter_.conclude(leader_, {Verdict::Kind::kInterrupted, "interrupted"}, gatherer_.shown());
   }
+  for (const std::optional<History>& history : {beginning.seed, beginning.recalled}) {
+    gatherer_.logs().note_volumes(history.value_or(History{}).ledger);
+  }
   connect(beginning);
   leader_.tick(WallClock::now());
   if (beginning.seed) {
@@ -362,7 +365,10 @@ void Coordinator::send_to_all(const Hosts& hosts, const Order& order) {
       commit != nullptr && commit->ledger.seal != 0 && hosts.size() >= Policy{}.clerks) {
     gatherer_.logs().note_proposal(commit->ledger);
   }
-  has_proposed_ |= std::holds_alternative<Commit>(order.body);
+  if (const auto* commit = std::get_if<Commit>(&order.body)) {
+    has_proposed_ = true;
+    gatherer_.logs().note_volumes(commit->ledger);
+  }
   const std::string message = to_wire(order);
   for (const HostId host : hosts) {
     desk_.send(host, as_view(message));
@@ -486,6 +492,7 @@ void Coordinator::publish(const Ledger& ledger) {
   is_outdated_ = std::make_shared<std::atomic<bool>>();
   committed_ = ledger;
   desk_.on_committed(ledger);
+  gatherer_.logs().forget_volumes_but(ledger);
   if (!caught_up_) {
     return;
   }
@@ -544,6 +551,9 @@ void Coordinator::on_notice(HostId host, const Notice& notice) {
   }
   if (const auto* last = std::get_if<LastCalls>(&notice.body)) {
     last_calls_[last->guest] = last->calls;
+  }
+  if (const auto* promise = std::get_if<Promised>(&notice.body)) {
+    gatherer_.logs().note_volumes(promise->vote.ledger());
   }
   leader_.on_notice(host, notice);
   if (const auto* request = std::get_if<HostRequest>(&notice.body)) {

@@ -48,7 +48,8 @@ std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup
   if (members.size() < 2 || !std::ranges::includes(hosts, members)) {
     return std::nullopt;
   }
-  const CopyCheck request{ledger.results(), sent_apart(setup.bundle)};
+  // By the logs themselves, which a run that goes on may merge again meanwhile.
+  const CopyCheck request{ledger.with_final_files(ledger.logs_on_hosts()), sent_apart(setup.bundle)};
   const std::map<HostId, SoundCopies> answers = ask(address_book, {hosts.begin(), hosts.end()}, request);
   if (!std::ranges::all_of(members, [&](HostId host) { return answers.contains(host); })) {
     return std::nullopt;

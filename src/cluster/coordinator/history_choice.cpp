@@ -42,7 +42,11 @@ std::optional<std::string> pass_over_broken_history(std::map<HostId, Vote>& vote
     holdings.claim(host, contacts[host].facts.inventory);
   }
   for (const EpochLogs& epoch : first.logs_by_epoch) {
-    if (const std::vector<StoredFile> lost = holdings.unclaimed(epoch.logs); !lost.empty() && epoch.from < saved) {
+    std::vector<StoredFile> files;
+    for (const StoredFile& log : first.shelf.has_freed(epoch.epoch) ? std::vector<StoredFile>{} : epoch.logs) {
+      files.push_back(first.home_of(epoch.epoch, log));
+    }
+    if (const std::vector<StoredFile> lost = holdings.unclaimed(files); !lost.empty() && epoch.from < saved) {
       votes = std::move(others);
       return lost.front().name;
     }

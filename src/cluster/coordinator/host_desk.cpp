@@ -14,6 +14,9 @@ constexpr size_t kHostsInATrunk = 32;
 constexpr Duration kTimeToAskAgain = 10s;
 // Even the last heartbeat of a host that has fallen silent has arrived after this.
 constexpr Duration kTimeToFallSilent = 1s;
+// Longer than most reboots.
+constexpr int kTimeoutsUntilGone = 60;
+constexpr size_t kDrainedHostsCalledAtOnce = 4;
 
 }  // namespace
 
@@ -32,7 +35,8 @@ void HostDesk::open(HostList list, std::map<HostId, RackOfAgent> named_racks, Jo
 
 void HostDesk::add_link(Contact contact) {
   Trunk& trunk = links_.size() % kHostsInATrunk == 0 ? trunks_.emplace_back(mailbox_) : trunks_.back();
-  links_.emplace_back(address_book_, setup_, join_, links_.size(), std::move(contact), mailbox_, trunk, listener_);
+  links_.emplace_back(address_book_, setup_, join_, links_.size(), std::move(contact), !has_released(links_.size()),
+                      mailbox_, trunk, listener_);
 }
 
 void HostDesk::close() {
@@ -139,7 +143,13 @@ void HostDesk::on_committed(const Ledger& ledger) {
   committed_revision_ = ledger.charter.revision;
   for (const auto& [host, disk] : ledger.electorates.back()) {
     if (leader_.roster().is_connected(host) && charter_.hosts[host].disk == disk) {
-      entered_.erase(host);
+      if (const auto before = entered_.extract(host); before && before.mapped() == ListedHost{}) {
+        const auto oldest = std::ranges::min_element(
+            absences_, {}, [](const auto& each) { return std::pair(each.second.is_replaced, each.second.since); });
+        if (oldest != absences_.end()) {
+          oldest->second.is_replaced = true;
+        }
+      }
       named_racks_.erase(host);
       seat(host);
     }
@@ -200,7 +210,59 @@ void HostDesk::tick() {
       drain(host, !its.had_sigterm);
     }
   }
+  drain_lost_hosts();
   release_drained();
+  call_hosts();
+}
+
+// Those that may return take turns, since a long run on rented hosts has hundreds.
+void HostDesk::call_hosts() {
+  size_t turns = kDrainedHostsCalledAtOnce;
+  for (HostId host = 0; host < links_.size(); ++host) {
+    const bool is_awaited = !has_released(host) || leader_.roster().of(host).was_asked_for;
+    links_[host].set_awaited(is_awaited);
+    if (is_awaited) {
+      links_[host].call();
+    } else if (turns > 0 && links_[host].is_calling()) {
+      --turns;
+    }
+  }
+  for (size_t left = links_.size(); left > 0 && turns > 0; --left) {
+    const HostId host = last_called_ = (last_called_ + 1) % links_.size();
+    if (charter_.hosts[host].may_return() && !links_[host].is_calling() && !leader_.roster().is_connected(host)) {
+      links_[host].call();
+      --turns;
+    }
+  }
+}
+
+// A lost host counts in the majority that a takeover needs, so that a few old disks cannot go on by themselves. One
+// that has been replaced adds nothing to that. Others stop counting only after long, and never so many that the rest
+// could not lose all copies but one. Each is taken back if it answers again.
+void HostDesk::drain_lost_hosts() {
+  const Electorate all = undrained_hosts(charter_);
+  Electorate present = all;
+  std::erase_if(present, [this](const auto& each) { return !leader_.roster().is_connected(each.first); });
+  std::erase_if(absences_, [&](const auto& each) { return present.contains(each.first) || !all.contains(each.first); });
+  for (const auto& [host, disk] : all) {
+    if (!present.contains(host)) {
+      absences_.try_emplace(host, Absence{WallClock::now()});
+    }
+  }
+  const EpochDriver* driver = leader_.driver();
+  const size_t copies = charter_.settings.copies;
+  if (absences_.empty() || driver == nullptr || !driver->is_settled() || driver->team().members.size() < copies ||
+      all.size() < 2 * copies || 2 * present.size() <= all.size()) {
+    return;
+  }
+  for (const auto& [host, absence] : absences_) {
+    const bool is_gone =
+        absence.is_replaced || WallClock::now() > absence.since + kTimeoutsUntilGone * address_book_.host_timeout;
+    if (is_gone && !driver->depends_on(host) && !entered_.contains(host) && !why_needed_for_majority(host)) {
+      drain(host, false);
+      return;
+    }
+  }
 }
 
 void HostDesk::on_request(HostId sender, const HostRequest& request) {
@@ -218,7 +280,8 @@ void HostDesk::on_request(HostId sender, const HostRequest& request) {
       answer = request.kind == HostRequest::Kind::kAdd     ? add(request)
                : request.kind == HostRequest::Kind::kDrain ? drain(request.host)
                : request.kind == HostRequest::Kind::kMove  ? move(request)
-                                                           : drain(sender, false);
+               : request.kind == HostRequest::Kind::kLeave ? drain(sender, false)
+                                                           : leader_.shelve(request);
     }
   } catch (const InputError& error) {
     answer = {kRefused, error.what()};

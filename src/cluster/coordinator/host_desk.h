@@ -88,6 +88,8 @@ class HostDesk {
   void publish_list();
   [[nodiscard]] bool is_committed() const { return committed_revision_ == charter_.revision; }
   [[nodiscard]] std::optional<std::string> why_needed_for_majority(HostId host) const;
+  void call_hosts();
+  void drain_lost_hosts();
   void release_drained();
   void hang_up_on_released(HostId host);
 
@@ -111,6 +113,12 @@ class HostDesk {
   Hosts vacant_;  // The numbers of new hosts that were turned away.
   // A drained host keeps its link until it has been told. Each has when it was, if it has been.
   std::map<HostId, std::optional<WallTime>> farewells_;
+  struct Absence {
+    WallTime since;
+    bool is_replaced = false;  // A new host has had its first vote since.
+  };
+  std::map<HostId, Absence> absences_;  // Of the undrained hosts that are not connected.
+  HostId last_called_ = 0;              // Of those that may return.
   std::deque<Trunk> trunks_;
   std::deque<HostLink> links_;
 };

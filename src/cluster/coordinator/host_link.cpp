@@ -15,23 +15,31 @@ constexpr int kTimeoutsToDeliver = 3;
 }  // namespace
 
 HostLink::HostLink(const AddressBook& address_book, const SetupFile& setup, const Join& join, HostId host,
-                   Contact contact, Mailbox& mailbox, Trunk& trunk, Listener& listener)
+                   Contact contact, bool is_awaited, Mailbox& mailbox, Trunk& trunk, Listener& listener)
     : address_book_(address_book),
       setup_(setup),
       join_(join),
       host_(host),
       mailbox_(mailbox),
       trunk_(trunk),
-      listener_(listener) {
+      listener_(listener),
+      is_awaited_(is_awaited) {
   if (contact.channel) {
     take_up(std::move(contact));
-  } else {
+  } else if (is_awaited) {
+    call();
+  }
+}
+
+void HostLink::call() {
+  if (!connection_ && !is_calling_) {
     begin_redialling(kRedialEvery);
   }
 }
 
 void HostLink::take_up(Contact contact) {
   redialling_ = {};
+  is_calling_ = false;
   // It was drained while the call was under way.
   if (address_book_.address_of(host_).host.empty()) {
     return begin_redialling(kRedialEvery);
@@ -86,6 +94,8 @@ void HostLink::drop(Duration rest) {
 }
 
 void HostLink::begin_redialling(Duration rest) {
+  redialling_ = {};
+  is_calling_ = true;
   redialling_ = std::jthread([this, rest](const std::stop_token& stop) { redial(rest, stop); });
 }
 
@@ -113,7 +123,8 @@ void HostLink::redial(Duration rest, const std::stop_token& stop) {
     longest_stall *= is_too_long ? 2 : 1;
     return is_too_long;
   };
-  for (; sleep_for(rest, stop); rest = kRedialEvery) {
+  for (bool is_first = true; (std::exchange(is_first, false) || is_awaited_) && sleep_for(rest, stop);
+       rest = kRedialEvery) {
     const auto contact = std::make_shared<Contact>(inquire(address_book_, host_, setup_.fingerprinted_files(), stop));
     if (!contact->channel || address_book_.address_of(host_).host.empty()) {
       continue;
@@ -127,6 +138,7 @@ void HostLink::redial(Duration rest, const std::stop_token& stop) {
     }
     mailbox_.post([this, contact] { listener_.on_rejected(host_, contact->problem); });
   }
+  is_calling_ = false;
 }
 
 }  // namespace simclock::cluster

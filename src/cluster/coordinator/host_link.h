@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <thread>
@@ -29,7 +30,7 @@ class HostLink {
 
   // `join` is for any host, and `contact` is how the first try to enlist the host went.
   HostLink(const AddressBook& address_book, const SetupFile& setup, const Join& join, HostId host, Contact contact,
-           Mailbox& mailbox, Trunk& trunk, Listener& listener);
+           bool is_awaited, Mailbox& mailbox, Trunk& trunk, Listener& listener);
   HostLink(const HostLink&) = delete;
   ~HostLink() { hang_up(); }
 
@@ -38,6 +39,12 @@ class HostLink {
   void leave_to_trunk(ByteView order);
   // Nothing more is heard from the present connection.
   void drop(Duration rest);
+
+  // A host that is not awaited takes no thread: it is called only once for each `call`.
+  void set_awaited(bool is_awaited) { is_awaited_ = is_awaited; }
+  // Does nothing unless it is idle.
+  void call();
+  [[nodiscard]] bool is_calling() const { return is_calling_; }
 
  private:
   void take_up(Contact contact);
@@ -56,6 +63,8 @@ class HostLink {
   Listener& listener_;
   std::shared_ptr<Duplex> connection_;
   uint64_t hang_ups_ = 0;
+  std::atomic<bool> is_awaited_;
+  std::atomic<bool> is_calling_ = false;
   std::jthread redialling_;
 };
 

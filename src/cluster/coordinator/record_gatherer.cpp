@@ -11,6 +11,7 @@
 #include "base/on_exit.h"
 #include "base/parallel.h"
 #include "cluster/protocol/election.h"
+#include "cluster/protocol/shelver.h"
 #include "cluster/store/log_format.h"
 #include "cluster/store/logged_ledger.h"
 #include "records/store/guest_output.h"
@@ -107,9 +108,12 @@ void RecordGatherer::store(records::TapeId tape, ByteView segment) {
 }
 
 void RecordGatherer::drop_records_unless_room_for(uint64_t bytes) {
-  if (has_dropped_records_ || disk_space(folder_).free_bytes >= least_free_bytes_ + bytes) {
-    return;
+  if (!has_dropped_records_ && disk_space(folder_).free_bytes < least_free_bytes_ + bytes) {
+    drop_records();
   }
+}
+
+void RecordGatherer::drop_records() {
   has_dropped_records_ = true;
   logs_.remove_all();
   for (const auto& [id, tape] : writer_.manifest().tapes) {
@@ -156,23 +160,21 @@ void RecordGatherer::take_up_bookmark(const Ledger& ledger) {
 }
 
 void RecordGatherer::pass_over_what_precedes(const History& history) {
-  const CheckpointId& checkpoint = history.manifest.id;
-  const std::optional<LedgerBookmark>& bookmark = history.manifest.bookmark;
+  const auto& [ledger, manifest] = history;
+  const std::optional<LogOffsets> unread = manifest.bookmark ? manifest.bookmark->unread_from : std::nullopt;
   // Nothing is compared or shown once the run has ended.
-  if (shown().is_in_folder || (!bookmark && !history.ledger.outcome)) {
-    return;
+  const bool passes = !shown().is_in_folder && (unread || ledger.outcome);
+  has_passed_over_records_ = !shown().is_in_folder && (passes || ledger.shelf.freed_epoch > 0);
+  if (manifest.bookmark && (passes || ledger.shelf.freed_epoch > 0)) {
+    take_up_sightings(Bookmarker::unpack_sightings(manifest.bookmark->sightings));
   }
-  has_passed_over_records_ = true;
-  for (const EpochLogs& epoch_logs : history.ledger.logs_by_epoch) {
+  for (const EpochLogs& epoch_logs : passes ? ledger.logs_by_epoch : std::vector<EpochLogs>{}) {
     for (const StoredFile& log : epoch_logs.logs) {
-      const uint64_t passed = bookmark && bookmark->unread_from.contains(log.name) ? bookmark->unread_from.at(log.name)
-                              : !bookmark || epoch_logs.epoch < checkpoint.epoch.number ? log.length
-                                                                                        : 0;
-      progress_.skip(epoch_logs.epoch, log.name, passed, checkpoint.at);
+      const uint64_t passed = unread && unread->contains(log.name)                     ? unread->at(log.name)
+                              : !unread || epoch_logs.epoch < manifest.id.epoch.number ? log.length
+                                                                                       : 0;
+      progress_.skip(epoch_logs.epoch, log.name, passed, manifest.id.at);
     }
-  }
-  if (bookmark) {
-    take_up_sightings(Bookmarker::unpack_sightings(bookmark->sightings));
   }
 }
 
@@ -181,8 +183,7 @@ std::optional<LedgerBookmark> RecordGatherer::bookmark_for(const Ledger& ledger)
   std::optional<LogOffsets> unread_from = progress_.unread_from(ledger.checkpoint);
   std::optional<std::string> sightings = bookmarker_.pack_sightings(
       ledger.checkpoint.at, ledger.committed.checkpoint.at, std::bind_front(binding_until, std::cref(ledger)));
-  return unread_from && sightings ? std::optional(LedgerBookmark{std::move(*unread_from), std::move(*sightings)})
-                                  : std::nullopt;
+  return sightings ? std::optional(LedgerBookmark{std::move(unread_from), std::move(*sightings)}) : std::nullopt;
 }
 
 void RecordGatherer::advance_bookmarks(const Ledger& ledger) try {
@@ -214,6 +215,17 @@ std::optional<std::string> RecordGatherer::conflict_with(const Ledger& ledger) c
     }
   }
   return std::nullopt;
+}
+
+std::optional<std::string> RecordGatherer::lack_of_freed_records(const Ledger& ledger) const {
+  const std::scoped_lock lock(mutex_);
+  const Instant freed_until = ledger.shelf.freed_epoch > 0 ? ledger.end_of_epoch(ledger.shelf.freed_epoch) : kStart;
+  if (!shown_.is_in_folder || shown_.until >= freed_until) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "{} lacks records that `simclock free` has taken off the hosts, so use a copy of a folder that has them. {}",
+      folder_.string(), describe_archives(ledger));
 }
 
 bool RecordGatherer::has_each_epoch_of(const Ledger& ledger) const {
@@ -430,8 +442,8 @@ void RecordGatherer::read_old_log(Reading reading, RemoteFiles& remote, LogSourc
     };
     // What a damaged copy gives cannot be taken back, so none is read while there is a sound one. But a tail is read as
     // a growing log is, since a host could check it only with all that comes before.
-    if (read_from_any(sources.in_order(log.name), !reading.is_tail) ||
-        read_from_any(reading.is_tail ? sources.in_order(log.name) : std::exchange(unsound, {}), reading.is_tail)) {
+    if (read_from_any(sources.in_order(reading.home), !reading.is_tail) ||
+        read_from_any(reading.is_tail ? sources.in_order(reading.home) : std::exchange(unsound, {}), reading.is_tail)) {
       return;
     }
     if (parser.rewind() != before) {
@@ -452,7 +464,9 @@ std::optional<LogUnavailable> RecordGatherer::read_old_logs(
   for (const EpochLogs& epoch_logs : ledger.logs_by_epoch) {
     const FrameAge age = epoch_logs.frames_name_their_log ? FrameAge::kPresent : FrameAge::kAny;
     std::vector<StoredFile> unread = epoch_logs.logs;
-    std::erase_if(unread, [this](const StoredFile& log) { return progress_.read_until(log.name) >= log.length; });
+    std::erase_if(unread, [&](const StoredFile& log) {
+      return ledger.shelf.has_freed(epoch_logs.epoch) || progress_.read_until(log.name) >= log.length;
+    });
     in_parallel(unread.size(), remotes.size(), [&](size_t item, size_t thread) {
       const StoredFile& log = unread[item];
       const uint64_t from = progress_.read_until(log.name);
@@ -469,6 +483,7 @@ std::optional<LogUnavailable> RecordGatherer::read_old_logs(
                       .is_outlined = are_outlined && bounds.is_stored,
                       .on_segment = on_segment,
                       .is_tail = from > 0,
+                      .home = ledger.home_of(epoch_logs.epoch, log).name,
                       .is_counted = has_begun_reading_},
                      remotes[thread], sources, stop);
       } catch (const LogUnavailable& error) {
@@ -492,6 +507,9 @@ void RecordGatherer::recall_remains(const Ledger& ledger, const AddressBook& add
 void RecordGatherer::prepare_to_read(const Ledger& ledger) {
   if (const auto conflict = conflict_with(ledger)) {
     throw std::runtime_error(*conflict);
+  }
+  if (const auto lack = lack_of_freed_records(ledger)) {
+    throw std::runtime_error(*lack);
   }
   take_up_bookmark(ledger);
   for (const auto& [id, tape] : found_.tapes) {
@@ -562,6 +580,11 @@ Shown RecordGatherer::show(const Ledger& ledger) {
   }
   note_takeovers(ledger);
   if (!shown_.is_in_folder) {
+    // The user wants the room.
+    if (std::exchange(freed_epoch_, ledger.shelf.freed_epoch).value_or(UINT32_MAX) < ledger.shelf.freed_epoch &&
+        !has_dropped_records_) {
+      drop_records();
+    }
     shown_.until = std::max(shown_.until, ledger.shown_until);
     shown_.saved_until = std::max(shown_.saved_until, ledger.saved_until);
     return shown_;

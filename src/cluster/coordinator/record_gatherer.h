@@ -66,6 +66,8 @@ class RecordGatherer {
 
   // Why the folder cannot take the records of this history, if it cannot: they would not go on from those that it has.
   [[nodiscard]] std::optional<std::string> conflict_with(const Ledger& ledger) const;
+  // Says so if it lacks records that only archives have.
+  [[nodiscard]] std::optional<std::string> lack_of_freed_records(const Ledger& ledger) const;
   // Of those whose records it shows. If so, the folder can only be ahead of that ledger or behind it.
   [[nodiscard]] bool has_each_epoch_of(const Ledger& ledger) const;
   // The highest that the folder had records of when it was opened.
@@ -127,9 +129,10 @@ class RecordGatherer {
   void prepare_to_read(const Ledger& ledger);
   void advance_bookmarks(const Ledger& ledger);
   Shown show(const Ledger& ledger);
-  // For both, the mutex must be held.
+  // For all three, the mutex must be held.
   void store(records::TapeId tape, ByteView segment);
   void drop_records_unless_room_for(uint64_t bytes);
+  void drop_records();
   [[nodiscard]] Bounds bounds_of(const Ledger& ledger, const EpochLogs& epoch_logs) const;
   void note_takeovers(const Ledger& ledger);
   [[nodiscard]] Instant start_of_tail(const Ledger& ledger) const;
@@ -147,6 +150,7 @@ class RecordGatherer {
     bool is_outlined = true;
     std::function<void(uint32_t worker, ByteView segment)> on_segment;
     bool is_tail = false;    // What comes before it is known already.
+    std::string home;        // The file that hosts list for it.
     bool is_counted = true;  // In the progress.
   };
   void take_frame(const Reading& reading, const LogFrame& frame, ByteView contents, bool is_strict);
@@ -163,7 +167,7 @@ class RecordGatherer {
   std::filesystem::path folder_;
   const scenario::Scenario& scenario_;
   bool repeatable_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   Bookmarker bookmarker_;
   std::optional<Bookmark> bookmark_;  // That this command has begun from.
   Instant reach_;                     // Of all the records that it knows of.
@@ -192,6 +196,7 @@ class RecordGatherer {
   // These are for a spare copy.
   uint64_t least_free_bytes_ = 0;
   bool has_passed_over_records_ = false;
+  std::optional<uint32_t> freed_epoch_;
   std::atomic<bool> has_dropped_records_ = false;
   records::EndingWatch endings_{scenario_.guests.size()};
   std::exception_ptr disk_failure_;  // Linux tells of a failed sync only once, so the last one proves nothing after it.

@@ -78,6 +78,10 @@ void require_second_witness(const Remains& remains, const Ledger& ledger, const 
 
 // Says which log neither a host nor the folder has, if any.
 std::optional<std::string> find_lost_log(const Remains& remains, const Ledger& ledger) {
+  if (auto lack = remains.gatherer.lack_of_freed_records(ledger)) {
+    return lack;
+  }
+  remains.gatherer.logs().note_volumes(ledger);
   const std::vector<StoredFile> logs = ledger.logs();
   std::vector<uint8_t> is_lost(logs.size());
   in_parallel(logs.size(), kLogsAtOnce, [&](size_t item, size_t) {
@@ -203,6 +207,9 @@ std::optional<History> choose_seed(const Remains& remains, const std::optional<H
   }
   if (!as_new_run && lacking_quorum(chosen.ledger, votes)) {
     return std::nullopt;  // The leader says which hosts are missing.
+  }
+  if (const auto lack = as_new_run ? std::nullopt : remains.gatherer.lack_of_freed_records(chosen.ledger)) {
+    throw CannotResume(*lack);
   }
   if (!as_new_run && !remains.is_by_deputy) {
     require_second_witness(remains, chosen.ledger, summary);

@@ -9,6 +9,7 @@
 #include "base/hash.h"
 #include "base/serialize.h"
 #include "cluster/agent/agent.h"
+#include "cluster/agent/file_answer.h"
 #include "cluster/agent/loans.h"
 #include "cluster/coordinator/changed_files.h"
 #include "cluster/coordinator/outline.h"
@@ -152,6 +153,7 @@ class SavedState {
     require_fit(*setup_, history_.manifest, setup);
     expect(hosts.is_local || (site_ && std::ranges::equal(site_->address_book().key.bytes(), hosts.key.bytes())),
            "it was not saved on this cluster");
+    expect(history_.ledger.shelf.freed_epoch == 0, "`simclock free` has taken its first records off the hosts");
     require_same_files_on(hosts, setup);
     WarmStart start{history_,
                     site_ ? loans_for(hosts, setup.hosts - setup.settings.spares.size()) : std::map<HostId, Loan>{}};
@@ -167,7 +169,7 @@ class SavedState {
   [[nodiscard]] fs::path folder_of(HostId host) const { return host_folder(folder_, host, summary_.run); }
 
   // From the first copy that is whole.
-  Fingerprints answers_in(const StoredFile& log) {
+  Fingerprints answers_in(const StoredFile& log, const std::string& home) {
     for (HostId host = 0; host < (site_ ? contacts_.size() : summary_.hosts); ++host) {
       Fingerprints answers;
       LogParser parser(log.name, FrameAge::kAny);
@@ -182,8 +184,10 @@ class SavedState {
       const auto feed = [&](ByteView chunk) { parser.feed(chunk, on_frame); };
       try {
         if (!site_) {
-          read_range(folder_of(host) / log.name, 0, log.length, feed);
-        } else if (contacts_[host].facts.inventory.contains(log.name)) {
+          for (FileAnswer own(folder_of(host), {log.name, 0, log.length}); !own.is_complete();) {
+            own.go_on(feed);
+          }
+        } else if (contacts_[host].facts.inventory.contains(home)) {
           RemoteFiles(site_->address_book()).read(host, {log.name, 0, log.length, log.checksum}, feed, {});
         }
       } catch (const std::runtime_error&) {
@@ -201,7 +205,7 @@ class SavedState {
     Fingerprints answers;
     for (const EpochLogs& epoch : history_.ledger.logs_by_epoch) {
       for (const StoredFile& log : epoch.logs) {
-        answers.merge(answers_in(log));
+        answers.merge(answers_in(log, history_.ledger.home_of(epoch.epoch, log).name));
       }
     }
     if (const auto changed = find_changed_file(answers, setup.scenario.epoch_seconds, hosts,

@@ -49,7 +49,9 @@ bool CheckpointFallback::apply(const Election& election, History& history, Epoch
   if (was_lost) {
     last_lost_.emplace(history.manifest.id, history.ledger.shown_until);
   }
-  history.manifest = {.id = {epoch, kStart}, .files_read = history.manifest.files_read};
+  history.manifest = {.id = {epoch, kStart},
+                      .files_read = history.manifest.files_read,
+                      .bookmark = sightings_of(history.manifest.bookmark)};
   history.ledger.checkpoint = history.manifest.id;
   io_.warn(was_lost ? "no host had a sound copy of a piece of the checkpoint, so the run repeated from its start"
                     : "the disks had no room for the checkpoint beside the guests' files and the records, so it was "

@@ -104,7 +104,9 @@ void EpochDriver::on_accepted(HostId host, const Accepted& answer, WallTime now)
   are_voters_committed_ = proposal().ledger.electorates.size() == 1;
   is_announced_ = false;
   const CheckpointId& checkpoint = proposal().ledger.checkpoint;
-  if (std::exchange(pruned_to_, checkpoint) != checkpoint) {
+  const uint64_t shelf = proposal().ledger.shelf.revision;
+  if (const bool is_new_shelf = std::exchange(committed_shelf_, shelf) != shelf;
+      std::exchange(pruned_to_, checkpoint) != checkpoint || is_new_shelf) {
     order_pruning();
   }
   announce_when_logged();
@@ -138,6 +140,7 @@ std::optional<EpochDriver::Loss> EpochDriver::on_obtained(HostId host, const Obt
   team_.receipts.on_obtained(host, answer);
   patrol_.on_obtained(host, answer);
   pruned_.take(host, answer);
+  shelver_.on_obtained(host, answer);
   std::optional<HostId> owner = logs_.on_obtained(host, answer);
   if (!owner && round_) {
     owner = round_->on_obtained(host, answer);
@@ -196,6 +199,9 @@ void EpochDriver::advance(WallTime now, bool caught_up, const std::vector<Recove
   advance_room(now);
   advance_checkpoint(now);
   advance_patrol(now);
+  if (caught_up && is_settled()) {
+    shelver_.advance(proposal().ledger);
+  }
   // A change of members must not wait while a whole log is copied to a new partner.
   if (!committer_.busy() && (is_announced_ || proposal().ledger.electorates.size() > 1) && !seat_members(now)) {
     commit_news(now, recoveries);
@@ -328,7 +334,10 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
       checkpoint_number_ = team_.checkpoints_ordered;
     }
   }
-  const bool urgent = last.electorates.size() > 1 || manifest || last.charter.revision != team_.io.charter().revision;
+  std::optional<Shelf> shelf =
+      may_go_further && !manifest && is_settled() ? shelver_.next_shelf(proposal()) : std::nullopt;
+  const bool urgent =
+      last.electorates.size() > 1 || manifest || shelf || last.charter.revision != team_.io.charter().revision;
   // In a slow run, most commits only lengthen the logs. Those must not put off one that shows more.
   const bool shows_more = repaired() && final_until(last, proposal().manifest) > last.shown_until;
   if (!urgent && now < (shows_more ? committer_.moved_at() : committer_.proposed_at()) +
@@ -339,6 +348,10 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
   Ledger next = last;
   next.electorates = {last.electorates.back()};
   next.recoveries = recoveries;
+  if (shelf) {
+    next.shelf = *shelf;
+    shelver_.on_proposed();
+  }
   if (!last.outcome && names_more) {
     next.logs_by_epoch.back().logs = logs_.secured();
     next.outcome = std::move(outcome);
@@ -349,14 +362,15 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
     next.shown_until = final_until(next, next_manifest);
     next.saved_until = team_.keeps_two_copies() ? next.shown_until : next.saved_until;
   }
-  if (manifest || next.saved_until > last.saved_until) {
+  if (manifest || shelf || next.saved_until > last.saved_until) {
     broken_rule_ = find_broken_rule(next, next_manifest);
   }
   if (broken_rule_) {
     return;
   }
   if (manifest && !next.outcome) {
-    manifest->bookmark = team_.io.bookmark_for(next);
+    const std::optional<LedgerBookmark> own = team_.io.bookmark_for(next);
+    manifest->bookmark = own ? own : sightings_of(proposal().manifest.bookmark);
   }
   // A commit with no news still shows whether every disk is there and answering.
   const bool overdue = !complete() && now >= committer_.proposed_at() + policy_.host_timeout;

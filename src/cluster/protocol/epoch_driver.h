@@ -12,6 +12,7 @@
 #include "cluster/protocol/live_logs.h"
 #include "cluster/protocol/log_patrol.h"
 #include "cluster/protocol/roll_call.h"
+#include "cluster/protocol/shelver.h"
 #include "cluster/protocol/shortages.h"
 #include "cluster/protocol/tidying.h"
 
@@ -47,6 +48,7 @@ class EpochDriver {
   void on_held(HostId host, const Held& answer);
   void on_checkpointed(HostId host, const Checkpointed& answer);
   void on_done(HostId host, const Done& notice) { final_files_.on_done(host, notice.outcome); }
+  void on_merged(HostId host, const Merged& answer) { shelver_.on_merged(host, answer, plan_); }
   void on_replayed() { is_replaying_ = false; }
   void on_gathered(const Gathered& gathered);
 
@@ -66,6 +68,8 @@ class EpochDriver {
   void place_copies_anew(WallTime now);
   // It has no guests, and is voted out once the other members have its copies.
   void retire(HostId host, WallTime now);
+  // For a request of the kind kArchive. Call it until it is no longer under way.
+  HostAnswer archive(const HostRequest& request);
   // Those that cannot leave after all, and why.
   std::map<HostId, std::string> take_hosts_kept_back() { return std::exchange(kept_back_, {}); }
 
@@ -182,7 +186,9 @@ class EpochDriver {
   RollCall roll_call_;
   Delivery restore_;
   Delivery repair_;
-  std::map<std::string, Hosts> keepers_;   // Of each file that it is for.
+  std::map<std::string, Hosts> keepers_;  // Of each file that it is for.
+  Shelver shelver_{team_, keepers_};
+  uint64_t committed_shelf_ = 0;           // Its revision.
   std::map<std::string, size_t> crowded_;  // As in a Keeping.
   std::optional<CopyCount> copies_at_hand_;
   std::optional<CopyCount> found_copies_;  // As the epoch began.

@@ -141,6 +141,7 @@ void EpochDriver::copy_new_files_again() {
 void EpochDriver::repair_again() {
   copy_new_files_again();
   patrol_.start_over();
+  shelver_.start_over();
   repair_ = {};
   found_copies_.reset();
   copies_at_hand_.reset();

@@ -103,11 +103,28 @@ void EpochDriver::order_pruning() {
     std::ranges::for_each(hosts, [&](HostId host) { kept[host].push_back(piece); });
   }
   for (const HostId keeper : team_.keepers()) {
-    team_.send(keeper, Prune{manifest.id, std::move(kept[keeper])});
+    team_.send(keeper, Prune{manifest.id, std::move(kept[keeper]), committed_shelf_});
   }
   const Pruning pruning(manifest, team_.epoch);
   std::erase_if(team_.may_keep, [&](const auto& file) { return pruning.removes(file.first); });
   team_.receipts.forget(pruning);
+}
+
+HostAnswer EpochDriver::archive(const HostRequest& request) {
+  const Ledger& ledger = proposal().ledger;
+  const KeptFolder& archive = request.folder;
+  if (archive.last_epoch >= team_.epoch.number || hash_of_logs(ledger, archive.last_epoch) != request.logs) {
+    return {HostAnswer::Kind::kRefused, "the folder has another history of the run than its hosts have"};
+  }
+  const auto known = std::ranges::find(ledger.shelf.archives, archive.machine, &KeptFolder::machine);
+  // Two commands on one machine would else keep taking each other's place.
+  if (known == ledger.shelf.archives.end() || known->last_epoch < archive.last_epoch) {
+    shelver_.add(archive);
+    return {};
+  }
+  return {has_committed_ && committed_shelf_ == ledger.shelf.revision ? HostAnswer::Kind::kDone
+                                                                      : HostAnswer::Kind::kUnderWay,
+          describe_archives(ledger)};
 }
 
 void EpochDriver::advance_room(WallTime now) {

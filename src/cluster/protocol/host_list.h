@@ -23,15 +23,19 @@ struct HostRequest {
   enum class Kind : uint8_t {
     kAdd,
     kDrain,
-    kLeave,  // Drains the sender, which is taken back if it starts again.
-    kMove,   // The host with `disk` now stands in `rack`.
+    kLeave,    // Drains the sender, which is taken back if it starts again.
+    kMove,     // The host with `disk` now stands in `rack`.
+    kSeal,     // The logs up to the folder's last epoch are to end, and a checkpoint is to pass them.
+    kArchive,  // The folder is kept, and has those logs, whose names, lengths and checksums have the hash `logs`.
   };
   Kind kind = Kind::kAdd;
   std::string host;  // As the user named it.
   std::string rack;
   uint64_t disk = kAnyDisk;
   uint64_t id = 0;
-  SIMCLOCK_FIELDS(kind, host, rack, disk, id)
+  KeptFolder folder;
+  uint64_t logs = 0;
+  SIMCLOCK_FIELDS(kind, host, rack, disk, id, folder, logs)
 };
 
 struct HostAnswer {

@@ -265,6 +265,7 @@ void Leader::dispatch(HostId host, const Notice& notice) {
                         [&](const Present& answer) { driver.on_present(host, answer.until); },
                         [&](const Held& answer) { driver.on_held(host, answer); },
                         [&](const Checkpointed& answer) { driver.on_checkpointed(host, answer); },
+                        [&](const Merged& answer) { driver.on_merged(host, answer); },
                         [&](const engine::Replayed&) { driver.on_replayed(); },
                         [&](const Done& done) { driver.on_done(host, done); }, [](const auto&) {}},
              notice.body);
@@ -462,6 +463,36 @@ HostAnswer Leader::drain(HostId host) {
     forget(host);
   }
   return answer;
+}
+
+HostAnswer Leader::shelve(const HostRequest& request) {
+  using enum HostAnswer::Kind;
+  if (!driver_ || verdict_ || is_interrupted() || !driver_->is_settled()) {
+    return {};
+  }
+  if (request.kind == HostRequest::Kind::kArchive) {
+    return driver_->archive(request);
+  }
+  const CheckpointManifest& manifest = driver_->proposal().manifest;
+  const uint32_t last = request.folder.last_epoch;
+  if (has_passed(manifest, last)) {
+    return {kDone};
+  }
+  if (manifest.id.epoch == epoch_ && manifest.id.at > kStart && !manifest.bookmark) {
+    return {kRefused, "its guests have looked at too many of their hosts' files for a checkpoint to list"};
+  }
+  if (const auto host = driver_->lacked_room(); host && !driver_->checkpointing()) {
+    driver_->checkpoint_soon();
+    return {kRefused, blame(*host, "its disk has no room for the checkpoint that must come first")};
+  }
+  if (epoch_.number > last) {
+    driver_->checkpoint_soon();
+  } else if (survivors_of(*driver_) && !rehearsal_) {
+    call_election(true);
+  } else if (!wants_new_plan_) {
+    replan();
+  }
+  return {};
 }
 
 void Leader::forget(HostId host) {

@@ -78,6 +78,8 @@ class Leader {
   void stop_at_checkpoint();
   // Call it until it is no longer under way. Once it is done, the host counts as neither connected nor listed.
   HostAnswer drain(HostId host);
+  // For a request of the kind kSeal or kArchive. Call it until it is no longer under way.
+  HostAnswer shelve(const HostRequest& request);
   // Ends a drain that is under way. The host becomes a member again.
   void keep_back(HostId host, const std::string& why) { roster_.of(host).keep_back(why, now_); }
   // Drains at once a host that the epoch does not depend on.

@@ -56,20 +56,57 @@ void Outcome::include(const Outcome& other) {
   files.erase(std::unique(files.begin(), files.end()), files.end());
 }
 
+std::string volume_name(Epoch epoch, uint32_t number) {
+  return fmt::format("{}/{}-volume{}.log", kLogsFolder, epoch.name(), number);
+}
+
+bool is_volume(const std::string& name) {
+  return name.starts_with(kLogsFolder) && name.ends_with(".log") && name.find("-volume") != std::string::npos;
+}
+
 std::vector<StoredFile> Ledger::logs() const {
   std::vector<StoredFile> all;
+  std::ranges::transform(shelf.volumes, std::back_inserter(all), &Volume::file);
   for (const EpochLogs& epoch_logs : logs_by_epoch) {
-    all.insert(all.end(), epoch_logs.logs.begin(), epoch_logs.logs.end());
+    if (!shelf.has_freed(epoch_logs.epoch)) {
+      std::ranges::copy_if(epoch_logs.logs, std::back_inserter(all),
+                           [&](const StoredFile& log) { return &home_of(epoch_logs.epoch, log) == &log; });
+    }
   }
   return all;
 }
 
-std::vector<StoredFile> Ledger::results() const {
-  std::vector<StoredFile> all = logs();
-  if (outcome) {
-    all.insert(all.end(), outcome->files.begin(), outcome->files.end());
+std::vector<StoredFile> Ledger::logs_between(uint32_t first, uint32_t last) const {
+  std::vector<StoredFile> all;
+  for (const EpochLogs& epoch_logs : logs_by_epoch) {
+    if (first <= epoch_logs.epoch && epoch_logs.epoch <= last) {
+      all.insert(all.end(), epoch_logs.logs.begin(), epoch_logs.logs.end());
+    }
   }
   return all;
+}
+
+std::vector<StoredFile> Ledger::logs_in(const Volume& volume) const {
+  std::vector<StoredFile> logs = logs_between(volume.first_epoch, volume.last_epoch);
+  std::erase_if(logs, [&](const StoredFile& log) { return !volume.takes(volume.first_epoch, log); });
+  return logs;
+}
+
+const StoredFile& Ledger::home_of(uint32_t epoch, const StoredFile& log) const {
+  const auto volume = std::ranges::lower_bound(shelf.volumes, epoch, {}, &Volume::last_epoch);
+  return volume != shelf.volumes.end() && volume->takes(epoch, log) ? volume->file : log;
+}
+
+Instant Ledger::end_of_epoch(uint32_t epoch) const {
+  const auto next = std::ranges::upper_bound(logs_by_epoch, epoch, {}, &EpochLogs::epoch);
+  return next == logs_by_epoch.end() ? kNever : next->takes_over_at;
+}
+
+std::vector<StoredFile> Ledger::with_final_files(std::vector<StoredFile> logs) const {
+  if (outcome) {
+    logs.insert(logs.end(), outcome->files.begin(), outcome->files.end());
+  }
+  return logs;
 }
 
 Hosts Ledger::members() const {

@@ -98,6 +98,9 @@ bool is_final_file(const std::string& name);
 
 // The file that `host` appends its workers' segments to during `epoch`.
 std::string log_name(Epoch epoch, HostId host);
+// For the volumes that `epoch` makes.
+std::string volume_name(Epoch epoch, uint32_t number);
+bool is_volume(const std::string& name);
 
 // By a log's name: where one of its frames begins.
 using LogOffsets = std::map<std::string, uint64_t>;
@@ -105,10 +108,16 @@ using LogOffsets = std::map<std::string, uint64_t>;
 // What a coordinator that keeps no results needs of the records before a checkpoint, so that it reads only the rest.
 struct LedgerBookmark {
   // Of a log that is not here, it needs nothing if an earlier epoch than the checkpoint's wrote it, and otherwise all.
-  LogOffsets unread_from;
+  // Without any, it needs all logs.
+  std::optional<LogOffsets> unread_from;
   std::string sightings;  // Those that bind the run, encoded and compressed.
   SIMCLOCK_FIELDS(unread_from, sightings)
 };
+
+// For a later manifest, which can have no bookmark of its own. Logs that are freed have left nothing else.
+inline std::optional<LedgerBookmark> sightings_of(const std::optional<LedgerBookmark>& bookmark) {
+  return bookmark ? std::optional(LedgerBookmark{.sightings = bookmark->sightings}) : std::nullopt;
+}
 
 struct CheckpointManifest {
   CheckpointId id;
@@ -140,6 +149,45 @@ struct EpochLogs {
 
   bool operator==(const EpochLogs&) const = default;
   SIMCLOCK_FIELDS(epoch, from, logs, SinceFormat(4, takes_over_at), SinceFormat(5, frames_name_their_log))
+};
+
+// Larger logs stay files of their own. It is part of the format.
+inline constexpr uint64_t kLargestMergedLog = 4 << 20;
+
+// One file in place of the small logs of some past epochs. See store/volume.h.
+struct Volume {
+  StoredFile file;
+  uint32_t first_epoch = 0;
+  uint32_t last_epoch = 0;
+
+  [[nodiscard]] bool takes(uint32_t epoch, const StoredFile& log) const {
+    return first_epoch <= epoch && epoch <= last_epoch && log.length <= kLargestMergedLog;
+  }
+  bool operator==(const Volume&) const = default;
+  SIMCLOCK_FIELDS(file, first_epoch, last_epoch)
+};
+
+// An *archive*: a results folder that its user keeps for good. It has been checked against the logs up to some epoch.
+struct KeptFolder {
+  std::string machine;
+  std::string folder;
+  uint64_t folder_id = 0;  // The same for one folder that two machines have mounted.
+  uint32_t last_epoch = 0;
+
+  bool operator==(const KeptFolder&) const = default;
+  SIMCLOCK_FIELDS(machine, folder, folder_id, last_epoch)
+};
+
+// Where the logs of past epochs are, unless they are still files of their own.
+struct Shelf {
+  std::vector<Volume> volumes;       // Oldest first.
+  std::vector<KeptFolder> archives;  // One for each machine.
+  uint32_t freed_epoch = 0;          // Only archives have the records up to this one's.
+  uint64_t revision = 0;             // Counts its changes.
+
+  [[nodiscard]] bool has_freed(uint32_t epoch) const { return freed_epoch > 0 && epoch <= freed_epoch; }
+  bool operator==(const Shelf&) const = default;
+  SIMCLOCK_FIELDS(volumes, archives, freed_epoch, revision)
 };
 
 struct Recovery {
@@ -196,10 +244,23 @@ struct Ledger {
   uint32_t wanted_copies = 2;
   Charter charter;
   Custody custody;
+  Shelf shelf;
 
+  // The files that the hosts must keep of them: volumes, and the logs that are neither merged nor freed.
   [[nodiscard]] std::vector<StoredFile> logs() const;
+  // Merged or not. They are those of the epochs from `first` to `last`.
+  [[nodiscard]] std::vector<StoredFile> logs_between(uint32_t first, uint32_t last) const;
+  [[nodiscard]] std::vector<StoredFile> logs_on_hosts() const {
+    return logs_between(shelf.freed_epoch + 1, UINT32_MAX);
+  }
+  [[nodiscard]] std::vector<StoredFile> logs_in(const Volume& volume) const;
+  // The volume that has the log, or else the log itself.
+  [[nodiscard]] const StoredFile& home_of(uint32_t epoch, const StoredFile& log) const;
+  // From where the results rest on no records of that epoch or an earlier one.
+  [[nodiscard]] Instant end_of_epoch(uint32_t epoch) const;
   // All that the results rest on: the logs, and the outcome's files.
-  [[nodiscard]] std::vector<StoredFile> results() const;
+  [[nodiscard]] std::vector<StoredFile> results() const { return with_final_files(logs()); }
+  [[nodiscard]] std::vector<StoredFile> with_final_files(std::vector<StoredFile> logs) const;
   // Of its own epoch, in a run that goes on.
   [[nodiscard]] bool has_no_logs_yet() const {
     return !outcome && !logs_by_epoch.empty() && logs_by_epoch.back().logs.empty();
@@ -226,7 +287,7 @@ struct Ledger {
             SinceFormat(4, last_commit), SinceFormat(4, committed), SinceFormat(6, seal),
             SinceFormat(6, wanted_copies));
     if (seal == 0) {
-      archive(SinceFormat(7, charter), SinceFormat(7, custody));
+      archive(SinceFormat(7, charter), SinceFormat(7, custody), SinceFormat(11, shelf));
     }
   }
 };

@@ -47,7 +47,7 @@ struct Obtain {
   enum class Purpose : uint8_t {
     kLiveLog,        // A second copy of a growing log. It overtakes the others.
     kKeep,           // A copy that counts, so it must be synced.
-    kNewCheckpoint,  // The same, but the run can go on without it if the disk lacks room.
+    kNewCheckpoint,  // The same, but the run can go on without it if the disk lacks room. Also for a new volume.
     kRestore,        // For the workers to read.
     kReread,         // Fetch nothing, but read again whichever of the files the host counts as a copy of.
     kShed,           // Fetch nothing, but remove whichever of them it does not.
@@ -107,7 +107,15 @@ struct EndHold {
 struct Prune {
   CheckpointId keep;
   std::vector<StoredFile> pieces;  // Those that the host may have, in case it has not had the manifest.
-  SIMCLOCK_FIELDS(keep, pieces)
+  uint64_t shelf = 0;              // The revision that has been committed.
+  SIMCLOCK_FIELDS(keep, pieces, shelf)
+};
+
+// Write a volume of these logs. Answered with Merged.
+struct Merge {
+  std::string volume;
+  std::vector<Wanted> logs;
+  SIMCLOCK_FIELDS(volume, logs)
 };
 
 // Remove a checkpoint that no ledger will ever name.
@@ -152,7 +160,7 @@ struct Release {
 struct Order {
   Epoch epoch;
   std::variant<Prepare, Commit, Confirm, Obtain, Start, Hold, EndHold, Prune, Discard, Rehearse, List, CallRoll, Permit,
-               FilePart, ExpectBeats, Probe, HostList, HostAnswer, Release>
+               FilePart, ExpectBeats, Probe, HostList, HostAnswer, Release, Merge>
       body;
   SIMCLOCK_FIELDS(epoch, body)
 };
@@ -195,6 +203,12 @@ struct Obtained {
   // For kReread: the synced copies that it has found sound, and kScenarioFiles.
   std::vector<std::string> read;
   SIMCLOCK_FIELDS(id, missing, fits, read)
+};
+
+// The volume is not synced yet. It has no length if the host could not write it, which is no trouble.
+struct Merged {
+  StoredFile volume;
+  SIMCLOCK_FIELDS(volume)
 };
 
 // Of a file on one of Wanted::outsiders.
@@ -317,7 +331,7 @@ struct Notice {
   Epoch epoch;
   std::variant<Promised, Listed, Outbid, Accepted, Obtained, Logged, Held, Checkpointed, Done, Trouble, Heartbeat,
                Stall, Stock, LastCalls, engine::PermitWanted, engine::Replayed, Present, PartWanted, Probed,
-               HostRequest>
+               HostRequest, Merged>
       body;
   SIMCLOCK_FIELDS(epoch, body)
 };

@@ -31,6 +31,7 @@ struct Past {
   std::vector<Recovery> recoveries;
   Charter charter;
   Custody custody;
+  Shelf shelf;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -39,12 +40,17 @@ struct Past {
     if (!charter.hosts.empty()) {
       archive(charter, custody);
     }
+    // And those before the eleventh without this.
+    if (shelf.revision > 0) {
+      archive(shelf);
+    }
   }
 
   static Past take_from(Ledger& ledger) {
     return {std::exchange(ledger.electorates, {}),   std::exchange(ledger.ancestors, {}),
             take_all_but_last(ledger.logs_by_epoch), take_all_but_last(ledger.recoveries),
-            std::exchange(ledger.charter, {}),       std::exchange(ledger.custody, {})};
+            std::exchange(ledger.charter, {}),       std::exchange(ledger.custody, {}),
+            std::exchange(ledger.shelf, {})};
   }
 
   void put_into(Ledger& ledger) && {
@@ -54,6 +60,7 @@ struct Past {
     put_first(recoveries, ledger.recoveries);
     ledger.charter = std::move(charter);
     ledger.custody = std::move(custody);
+    ledger.shelf = std::move(shelf);
     ledger.seal = 0;
   }
 

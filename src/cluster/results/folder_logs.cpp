@@ -9,6 +9,7 @@
 #include "base/file_descriptor.h"
 #include "cluster/store/disk.h"
 #include "cluster/store/logged_ledger.h"
+#include "cluster/store/volume.h"
 #include "cluster/transport/key.h"
 #include "records/format/damaged_records.h"
 #include "records/format/stream_hash.h"
@@ -110,6 +111,43 @@ void FolderLogs::remove_all() {
   unsynced_.clear();
 }
 
+void FolderLogs::note_volumes(const Ledger& ledger) {
+  const std::scoped_lock lock(mutex_);
+  for (const Volume& volume : ledger.shelf.volumes) {
+    if (const auto [known, is_new] = logs_in_volumes_.try_emplace(volume.file.name); is_new) {
+      known->second = ledger.logs_in(volume);
+    }
+  }
+}
+
+void FolderLogs::forget_volumes_but(const Ledger& ledger) {
+  const std::scoped_lock lock(mutex_);
+  // Names sort as their epochs do, and the present one's may be of a later ledger.
+  std::erase_if(logs_in_volumes_, [&](const auto& known) {
+    const auto is_it = [&](const Volume& volume) { return volume.file.name == known.first; };
+    return known.first < log_name(ledger.version.epoch, 0) && std::ranges::none_of(ledger.shelf.volumes, is_it);
+  });
+}
+
+bool FolderLogs::read_volume(const std::vector<StoredFile>& logs, uint64_t offset, uint64_t length,
+                             const std::function<void(ByteView)>& on_chunk) {
+  const std::string table = table_of_volume(logs);
+  const uint64_t end = offset + length;
+  if (offset < table.size()) {
+    on_chunk(as_view(std::string_view(table).substr(offset, length)));
+  }
+  uint64_t at = table.size();
+  for (const StoredFile& log : logs) {
+    const uint64_t from = std::max(at, offset);
+    if (const uint64_t until = std::min(at + log.length, end);
+        from < until && !read(log.name, from - at, until - from, on_chunk)) {
+      return false;
+    }
+    at += log.length;
+  }
+  return end <= at;
+}
+
 bool FolderLogs::holds(const StoredFile& log) {
   const std::pair key(log.name, log.length);
   if (const std::scoped_lock lock(mutex_); checked_.contains(key)) {
@@ -131,6 +169,11 @@ FolderLogs::Place FolderLogs::place_before(const std::string& log, uint64_t offs
 
 bool FolderLogs::read(const std::string& log, uint64_t offset, uint64_t length,
                       const std::function<void(ByteView)>& on_chunk) {
+  if (std::unique_lock lock(mutex_); logs_in_volumes_.contains(log)) {
+    const std::vector<StoredFile> logs = logs_in_volumes_.at(log);
+    lock.unlock();
+    return read_volume(logs, offset, length, on_chunk);
+  }
   const uint64_t end = offset + length;
   const fs::path outline = path_of(outline_of(log));
   // Of `size` bytes that the log has at `in_log`, hands over those that were asked for.

@@ -48,6 +48,10 @@ class FolderLogs {
   void note_proposal(const Ledger& sealed) const;
   void remove_all();
 
+  // It can then give those too, if it has their logs.
+  void note_volumes(const Ledger& ledger);
+  void forget_volumes_but(const Ledger& ledger);
+
   // Whether it gives the log with the right checksum. It reads all of it, but only the first time.
   bool holds(const StoredFile& log);
   // Returns false if it lacks some of the bytes. It does not check them.
@@ -69,6 +73,8 @@ class FolderLogs {
   [[nodiscard]] bool is_in_tape(const LogFrame& frame) const { return tapes_have_all_ && frame.has_segment(); }
   void write(const std::string& name, records::FileStart& written, const LogFrame& frame, ByteView contents,
              bool may_replace);
+  bool read_volume(const std::vector<StoredFile>& logs, uint64_t offset, uint64_t length,
+                   const std::function<void(ByteView)>& on_chunk);
   Place place_before(const std::string& log, uint64_t offset);
 
   HeldFolder results_;
@@ -80,6 +86,7 @@ class FolderLogs {
   std::string ledgers_;
   records::FileStart ledgers_written_;
   PastSealer sealer_;
+  std::map<std::string, std::vector<StoredFile>> logs_in_volumes_;
   std::map<std::pair<std::string, uint64_t>, bool> checked_;
   // Where readings have ended. A log is asked for in many parts, and each would else walk it from its start.
   std::map<std::string, std::map<uint64_t, Place>> places_;

@@ -40,6 +40,14 @@ Storm::Climate Storm::draw_climate() {
       {.deeds = {&Storm::resume, &Storm::stop, &Storm::overtake_stop, &Storm::strike_command, &Storm::terminate,
                  &Storm::add},
        .host_counts = {2, 3, 4}},
+      {.deeds = {&Storm::free_hosts, &Storm::free_hosts, &Storm::free_hosts, &Storm::crash_host, &Storm::resume,
+                 &Storm::harm_disk},
+       .host_counts = {2, 3, 3, 4, 5},
+       .least_bouts = 3},
+      {.deeds = {&Storm::abandon_host, &Storm::crash_host, &Storm::collect, &Storm::harm_disk},
+       .host_counts = {3, 4, 5},
+       .least_bouts = 3,
+       .one_guest = 0},
       {.deeds = {&Storm::replace_hosts, &Storm::attach, &Storm::stop}, .host_counts = {2, 2, 3}, .at_home = 0.8}};
   // Such a seed takes as long as five others.
   if (world().random.chance(0.01)) {
@@ -132,6 +140,8 @@ void Storm::draw_deeds() {
                             &Storm::collect,
                             &Storm::add,
                             &Storm::replace_hosts,
+                            &Storm::abandon_host,
+                            &Storm::free_hosts,
                             &Storm::drain,
                             &Storm::drain,
                             &Storm::terminate,
@@ -237,7 +247,7 @@ void Storm::mend() {
 
 void Storm::await_errands() {
   using enum Verb;
-  const auto open = [this] { return running({kDetach, kStop, kCollect, kAdd, kDrain, kRefused}); };
+  const auto open = [this] { return running({kDetach, kStop, kCollect, kAdd, kDrain, kRefused, kFree}); };
   // The run's end would release any that waits in vain.
   const Instant gate = std::exchange(guests_.gate, is_ending() ? kNever : guests_.end() - records::kInterval);
   EXPECT_TRUE(schedule_.run_until([&] { return open().empty(); }, kLongEnough))

@@ -22,7 +22,7 @@ class Storm {
     kDrained,
     kRetired,  // Its agent has exited with 0, and is not started again.
   };
-  enum class Verb : uint8_t { kCoordinate, kDetach, kAttach, kStop, kCollect, kAdd, kDrain, kRefused };
+  enum class Verb : uint8_t { kCoordinate, kDetach, kAttach, kStop, kCollect, kAdd, kDrain, kRefused, kFree };
   struct Errand {
     Verb verb;
     Command& command;
@@ -103,6 +103,12 @@ class Storm {
   void replace_in_other_rack();
   void clone_host();
 
+  // storm_age.cpp
+  void abandon_host();
+  void free_hosts();
+  // Null until there is an archive.
+  Machine* desk_with_archive();
+
   // storm_commands.cpp
   void write_cluster_file();
   [[nodiscard]] std::string cluster_file_for(const Hosts& hosts) const;
@@ -170,6 +176,8 @@ class Storm {
   std::set<Machine*> struck_desks_;
   Hosts moved_;  // To another address, while the run went on.
   HostId last_picked_ = 0;
+  uint64_t archives_ = 0;                       // How often `free` has succeeded.
+  std::map<std::string, std::string> archive_;  // The files of the last such folder, by their paths.
 
   // Since the run was last whole, with every host a member and every copy made.
   Hosts whole_;

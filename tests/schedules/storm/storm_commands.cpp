@@ -75,7 +75,7 @@ Machine* Storm::pick_desk() {
   const bool is_free =
       std::ranges::none_of(running({Verb::kCoordinate, Verb::kDetach, Verb::kAttach, Verb::kCollect, Verb::kRefused}),
                            [this](const Command* command) { return &command->machine == home_; });
-  return is_free && (stays_at_home_ || random_.chance(0.5)) ? home_ : nullptr;
+  return is_free && archive_.empty() && (stays_at_home_ || random_.chance(0.5)) ? home_ : nullptr;
 }
 
 Command& Storm::give(Verb verb, Machine* desk, Schedule::Body body, std::function<void(const Summary&)> judge,
@@ -87,14 +87,14 @@ Command& Storm::give(Verb verb, Machine* desk, Schedule::Body body, std::functio
     schedule_.cluster_file = cluster_file_for(hosts_that_are_not({}));
   }
   Command& command = schedule_.start_command(
-      desk,
+      desk != nullptr ? desk : desk_with_archive(),
       [body = std::move(body), is_plain = stays_at_home_ && desk == home_ && !errands_.empty()](Invocation invocation) {
         invocation.cluster_file = is_plain ? "" : invocation.cluster_file;
         return body(invocation);
       });
   narrate([&] {
-    constexpr std::array kNames{"coordinates", "detaches", "attaches", "stops",
-                                "collects",    "adds",     "drains",   "resumes in vain"};
+    constexpr std::array kNames{"coordinates", "detaches", "attaches",        "stops", "collects",
+                                "adds",        "drains",   "resumes in vain", "frees"};
     return fmt::format("{} {} {}", command.machine.name, kNames.at(static_cast<size_t>(verb)),
                        host ? hosts_[*host]->name : "");
   });
@@ -261,7 +261,7 @@ Command& Storm::collect_at(Machine* desk, bool must_succeed) {
     // It leaves its summary even if it fails.
     EXPECT_GE(ResultsFolder(kResults).summary().value_or(Summary{}).saved_until_ns, to_ns(saved))
         << "`collect` lacks what was saved: " << summary.reason;
-    const bool may_be_ahead = desk != nullptr && chronicle_.has_shown_unsaved;
+    const bool may_be_ahead = (desk != nullptr || !archive_.empty()) && chronicle_.has_shown_unsaved;
     if (!audit_.may_fork && !may_be_ahead && !(harmed_ && !is_bearable())) {
       // A folder keeps the reason why its last coordinator failed.
       EXPECT_TRUE(summary.status != "error" && !summary.reason.starts_with("records were saved"))

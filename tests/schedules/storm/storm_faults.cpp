@@ -170,7 +170,8 @@ void Storm::take_snapshots() {
 
 void Storm::roll_back() {
   const auto [host, files, taken_at] = any_of(snapshots_).second;
-  if (!may_harm(host)) {
+  // After a fork the storm goes on in empty folders, which would lack what has been freed.
+  if (archives_ > 0 || !running({Verb::kFree}).empty() || !may_harm(host)) {
     return;
   }
   narrate([&, host = host, at = taken_at] { return fmt::format("host{} goes back to {} s", host, in_seconds(at)); });
@@ -199,7 +200,7 @@ void Storm::roll_back() {
 
 void Storm::strike_command() {
   using enum Verb;
-  const std::vector<Command*> commands = running({kCoordinate, kDetach, kAttach, kStop, kCollect, kAdd, kDrain});
+  const std::vector<Command*> commands = running({kCoordinate, kDetach, kAttach, kStop, kCollect, kAdd, kDrain, kFree});
   if (commands.empty()) {
     return;
   }
@@ -337,7 +338,7 @@ void Storm::perhaps_try_collecting(double chance) {
       }
     }
     schedule_.run_for(500ms);
-    schedule_.finish(collect_at(audit_.may_fork || random_.chance(0.7) ? nullptr : home_, true));
+    schedule_.finish(collect_at(audit_.may_fork || !archive_.empty() || random_.chance(0.7) ? nullptr : home_, true));
     narrate([] { return "the trial ends"; });
   };
   world_.scheduler.at_once([&] { if_all_lost_power(trial); });

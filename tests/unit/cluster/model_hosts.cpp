@@ -165,8 +165,14 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
   }
   Work& mine = *work;
   std::visit(
-      Overloaded{[](const Prepare&) {}, [](const FilePart&) {}, [](const Probe&) {}, [](const HostList&) {},
-                 [](const HostAnswer&) {}, [](const Release&) {}, [](const ExpectBeats&) {},
+      Overloaded{[](const Prepare&) {},
+                 [](const FilePart&) {},
+                 [](const Probe&) {},
+                 [](const HostList&) {},
+                 [](const HostAnswer&) {},
+                 [](const Release&) {},
+                 [](const Merge&) {},
+                 [](const ExpectBeats&) {},
                  [&](const Commit& commit) {
                    if (vote.accept(commit.ledger, commit.manifest)) {
                      tell(host, Accepted{commit.ledger.version.sequence});

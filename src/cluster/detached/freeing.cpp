@@ -1,0 +1,126 @@
+#include "cluster/detached/freeing.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/error.h"
+#include "base/folder_lock.h"
+#include "base/folders.h"
+#include "cluster/coordinator/existing_run.h"
+#include "cluster/detached/host_change.h"
+#include "cluster/protocol/lineage.h"
+#include "cluster/protocol/shelver.h"
+#include "records/store/folder_tree.h"
+#include "records/store/tape_file.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kLookAtFolderEvery = 200ms;
+
+struct Survey {
+  Survey(const fs::path& cluster_file, const fs::path& results, const std::string& run)
+      : site(cluster_file, results, 0, run), setup(site.fetch_setup(site.survey_run())) {}
+
+  Site site;
+  Setup setup;
+};
+
+Instant shown_in(const fs::path& results) {
+  return fs::exists(records::manifest_path(results)) ? records::read_manifest(results).saved_until : kStart;
+}
+
+// Another command may have the folder, and then brings the records itself.
+void await_records(const Invocation& invocation, const std::string& run, Instant until, Duration patience) {
+  WallTime moved_at = WallClock::now();
+  for (Instant shown = shown_in(invocation.results); shown < until; std::this_thread::sleep_for(kLookAtFolderEvery)) {
+    if (!fs::exists(invocation.results) || !is_locked(invocation.results)) {
+      collect_run(invocation, run);
+    }
+    if (const Instant now_shown = shown_in(invocation.results); std::exchange(shown, now_shown) < now_shown) {
+      moved_at = WallClock::now();
+    } else if (WallClock::now() > moved_at + patience) {
+      throw std::runtime_error(
+          fmt::format("{} gets no more of the run's records, so nothing was freed", invocation.results.string()));
+    }
+  }
+}
+
+// It reads the disk, and not what Linux remembers. Returns a file that is not whole, if any.
+std::optional<std::string> find_unsound_file(const fs::path& results, const Setup& setup, const Ledger& ledger,
+                                             uint32_t last_epoch) {
+  const fs::path folder = records::records_folder(results);
+  std::vector<fs::path> files{folder, results};
+  for (const fs::path& file : list_folder(folder)) {
+    if (file.extension() == ".tape" || file.extension() == ".json") {
+      files.push_back(file);
+    }
+  }
+  records::sync_all(files);
+  for (const auto& [id, tape] : records::read_manifest(results).tapes) {
+    if (id.epoch > last_epoch || ledger.shelf.has_freed(id.epoch)) {
+      continue;
+    }
+    drop_from_cache(folder / id.file_name());
+    try {
+      const records::TapeFile file(folder / id.file_name());
+      Bytes segment;
+      for (uint64_t offset = 0; offset < tape.bytes; offset += segment.size()) {
+        file.read_segment(offset, segment);
+        records::check_segment(segment);
+      }
+    } catch (const records::DamagedRecords&) {
+      return id.file_name();
+    }
+  }
+  FolderLogs logs(results, is_repeatable(setup.scenario));
+  for (const StoredFile& log : ledger.logs_between(ledger.shelf.freed_epoch + 1, last_epoch)) {
+    if (!logs.holds(log)) {
+      return log.name;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string free_hosts(const Invocation& invocation, const std::string& run) {
+  const fs::path& results = invocation.results;
+  const Summary summary = ResultsFolder(results).summary().value_or(Summary{.run = run});
+  const fs::path cluster_file = cluster_file_for(invocation, summary);
+  if (summary.run.empty()) {
+    throw InputError(fmt::format("{} holds no run: it has no summary.json. With --cluster and --run, none is needed",
+                                 results.string()));
+  }
+  if (cluster_file.empty()) {
+    throw InputError("only a run on a --cluster has hosts to free");
+  }
+  HostRequest request{.kind = HostRequest::Kind::kSeal};
+  KeptFolder& archive = request.folder;
+  archive.last_epoch = Survey(cluster_file, results, summary.run).site.ledger().version.epoch.number;
+  change_hosts(results, cluster_file, run, request);
+
+  const Survey sealed(cluster_file, results, summary.run);
+  const Ledger& ledger = sealed.site.ledger();
+  const Instant end = ledger.end_of_epoch(archive.last_epoch);
+  if (end == kNever) {
+    throw std::runtime_error("the hosts that know of the sealed logs do not answer, so nothing was freed");
+  }
+  await_records(invocation, run, std::max(end, kStart + records::kInterval),
+                time_to_await_coordinator(ledger.charter.settings.host_timeout));
+  if (const auto file = find_unsound_file(results, sealed.setup, ledger, archive.last_epoch)) {
+    throw std::runtime_error(fmt::format(
+        "{} has no sound copy of {}, so nothing was freed. `simclock collect` mends it", results.string(), *file));
+  }
+  request.kind = HostRequest::Kind::kArchive;
+  request.logs = hash_of_logs(ledger, archive.last_epoch);
+  const std::string name = read_if_offered("/proc/sys/kernel/hostname");
+  archive = {name.substr(0, name.find('\n')), without_dots(fs::absolute(results)),
+             identify_folder(records::records_folder(results)), archive.last_epoch};
+  return change_hosts(results, cluster_file, run, request);
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,189 @@
+// A run's age costs nothing: what a takeover and `attach` read, how many files the hosts keep, and who counts.
+
+#include "cluster/detached/freeing.h"
+#include "schedules/operating.h"
+
+namespace simclock::schedules {
+namespace {
+
+using testing::HasSubstr;
+
+size_t logs_on(const Machine& host, std::string_view prefix = "") {
+  return std::ranges::count_if(host.disk.files_under(Audit::run_folder() + "/records"),
+                               [&](const auto& file) { return file.first.starts_with(prefix); });
+}
+
+void last_long(Schedule& schedule) {
+  schedule.chance_of_a_trial = 0;
+  schedule.guests.intervals = 400;
+  schedule.guests.time_for_interval = 400ms;
+}
+
+void await_checkpoint(Schedule& schedule) {
+  const CheckpointId before = schedule.ledger().checkpoint;
+  ASSERT_TRUE(schedule.run_until([&] { return schedule.ledger().committed.checkpoint > before; }));
+}
+
+void replace_for_good(Schedule& schedule, HostId host, size_t members) {
+  schedule.crash(host);
+  schedule.wipe(host);
+  await_saving(schedule, members - 1);
+  const HostId added = schedule.add_host();
+  schedule.start_agent(added);
+  schedule.run_for(400ms);
+  Hosts live;
+  for (HostId each = host + 1; each < added; ++each) {
+    live.insert(each);
+  }
+  schedule.cluster_file = cluster_file_of(live);
+  const Summary& summary = schedule.finish(add(schedule, added));
+  ASSERT_EQ(summary.status, "done") << summary.reason;
+  await_saving(schedule, members);
+}
+
+Command& free_at(Schedule& schedule, Machine& desk) {
+  desk.memory.put("/proc/sys/kernel/hostname", desk.name);
+  Command& command = schedule.start_command(&desk, [](const Invocation& invocation) {
+    return Summary{.status = "done", .reason = free_hosts(invocation, kRun)};
+  });
+  EXPECT_EQ(schedule.finish(command).status, "done") << command.summary.reason;
+  schedule.run_for(1s);
+  return command;
+}
+
+TEST(Age, ATakeoverReadsNothingThatItsCheckpointHasPassed) {
+  for_each_seed(6, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    last_long(schedule);
+    schedule.guests.repeat = seed % 2 == 0;
+    detach(schedule);
+    schedule.run_for(10s);
+    await_checkpoint(schedule);
+    const uint32_t old_epoch = schedule.ledger().version.epoch.number;
+    const std::vector<StoredFile> old_logs = schedule.ledger().logs_by_epoch.back().logs;
+    const LogOffsets unread = schedule.audit.proposal().manifest.bookmark.value().unread_from.value();
+    for (const StoredFile& log : old_logs) {
+      EXPECT_GT(unread.at(log.name), log.length / 2) << log.name;
+    }
+    schedule.crash(2);
+    await_saving(schedule, 2);
+    // A deputy keeps a spare copy of each tape that it has read from its start.
+    const auto spare = schedule.hosts[1]->disk.files_under(Audit::run_folder() + "/coordinator/records");
+    EXPECT_FALSE(spare.empty());
+    for (const auto& [name, file] : spare) {
+      const auto tape = records::TapeId::from_file_name(name);
+      EXPECT_TRUE(!tape || tape->epoch > old_epoch) << name;
+    }
+    schedule.guests.time_for_interval = 1ms;
+    schedule.expect_saved_to_the_end(attach(schedule));
+  });
+}
+
+TEST(Age, HostsThatAreReplacedAndNeverDrainedLeaveNoFilesAndNoSeats) {
+  for_each_seed(3, [](uint64_t) {
+    constexpr size_t kMembers = 4;
+    Schedule schedule(kMembers, kMembers);
+    last_long(schedule);
+    schedule.guests.time_for_interval = 1s;
+    detach(schedule);
+    await_saving(schedule, kMembers);
+    for (HostId host = 0; host < 12 && !has_failed(); ++host) {
+      replace_for_good(schedule, host, kMembers);
+    }
+    schedule.run_for(3s);
+    EXPECT_EQ(undrained_hosts(schedule.ledger().charter).size(), kMembers);
+    EXPECT_GT(schedule.ledger().logs_on_hosts().size(), 30U);
+    EXPECT_LT(schedule.ledger().logs().size(), 14U);
+    for (const Machine* host : schedule.hosts) {
+      EXPECT_LT(logs_on(*host), 14U) << host->name;
+    }
+    schedule.guests.time_for_interval = 1ms;
+    schedule.expect_saved_to_the_end(attach(schedule));
+  });
+}
+
+TEST(Age, ALostHostStopsCountingOnlyAfterLongAndNeverBelowThree) {
+  for_each_seed(3, [](uint64_t) {
+    Schedule schedule(4, 4);
+    last_long(schedule);
+    schedule.guests.gate = records::start_of(100);
+    Command& run = schedule.run();
+    const auto counted = [&] { return undrained_hosts(schedule.ledger().charter).size(); };
+    schedule.crash(3);
+    schedule.run_for(50s);
+    EXPECT_EQ(counted(), 4U);
+    schedule.run_for(20s);
+    EXPECT_EQ(counted(), 3U);
+    schedule.crash(2);
+    schedule.run_for(70s);
+    EXPECT_EQ(counted(), 3U);
+    schedule.start_agent(2);
+    schedule.start_agent(3);
+    schedule.run_for(10s);
+    EXPECT_EQ(schedule.ledger().members().size(), 4U);
+    EXPECT_EQ(counted(), 4U);
+    schedule.guests.gate = kNever;
+    schedule.guests.time_for_interval = 1ms;
+    schedule.expect_saved_to_the_end(run);
+  });
+}
+
+TEST(Age, TheFolderRefillsAVolumeWhoseCopiesAreAllLost) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    last_long(schedule);
+    schedule.guests.repeat = seed % 2 == 0;
+    Command& run = schedule.run();
+    for (HostId turn = 0; schedule.ledger().shelf.volumes.empty(); ++turn) {
+      ASSERT_LT(turn, 20U);
+      schedule.inflict(Fault::kWorkerDies, turn % 3);
+      await_saving(schedule, 3);
+      schedule.run_for(1s);
+    }
+    await_saving(schedule, 3);
+    const StoredFile volume = schedule.ledger().shelf.volumes.front().file;
+    schedule.crash(run);
+    for (HostId host = 0; host < 3; ++host) {
+      schedule.remove(host, volume.name);
+    }
+    schedule.guests.time_for_interval = 1ms;
+    schedule.expect_saved_to_the_end(schedule.resume(&run.machine));
+    schedule.expect_saved_to_the_end(schedule.collect());
+  });
+}
+
+TEST(Age, HostsRemoveOnlyWhatTwoMachinesKeep) {
+  for_each_seed(6, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    last_long(schedule);
+    schedule.guests.repeat = seed % 2 == 0;
+    detach(schedule);
+    schedule.run_for(3s);
+    const std::string first = schedule.ledger().version.epoch.name();
+    const auto first_logs = [&] {
+      return logs_on(*schedule.hosts[0], first) + logs_on(*schedule.hosts[1], first) +
+             logs_on(*schedule.hosts[2], first);
+    };
+    Machine& one = schedule.world.add_machine("one");
+    Machine& other = schedule.world.add_machine("other");
+    free_at(schedule, one);
+    EXPECT_THAT(free_at(schedule, one).summary.reason, HasSubstr("still keep all"));
+    EXPECT_EQ(schedule.ledger().shelf.freed_epoch, 0U);
+    EXPECT_THAT(free_at(schedule, other).summary.reason, HasSubstr("no longer keep"));
+    EXPECT_EQ(first_logs(), 0U);
+    EXPECT_TRUE(schedule.ledger().recoveries.empty());
+
+    EXPECT_THAT(schedule.finish(schedule.collect()).reason, HasSubstr("one:/"));
+    EXPECT_THAT(schedule.finish(schedule.resume()).reason, HasSubstr("use a copy"));
+    EXPECT_TRUE(schedule.ledger().custody.is_with_hosts());
+    one.disk.lose_power();
+    schedule.crash(2);
+    await_saving(schedule, 2);
+    schedule.guests.time_for_interval = 1ms;
+    schedule.expect_saved_to_the_end(seed < 4 ? attach(schedule, &one) : schedule.resume(&one));
+    schedule.expect_saved_to_the_end(schedule.collect(&other));
+  });
+}
+
+}  // namespace
+}  // namespace simclock::schedules
