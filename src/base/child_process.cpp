@@ -53,6 +53,9 @@ void check_in_child(int result, Launch& launch) {
       check_in_child(descriptor = fcntl(descriptor, F_DUPFD_CLOEXEC, count), launch);
     }
   }
+  if (child.open_program >= 0) {
+    check_in_child(child.open_program = fcntl(child.open_program, F_DUPFD_CLOEXEC, count), launch);
+  }
   for (int number = 0; number < count; ++number) {
     if (child.descriptors[number] >= 0) {
       check_in_child(dup2(child.descriptors[number], number), launch);
@@ -60,11 +63,13 @@ void check_in_child(int result, Launch& launch) {
       close(number);
     }
   }
-  close_range(count, ~0U, 0);
+  close_range(count, ~0U, CLOSE_RANGE_CLOEXEC);
   const sigset_t none{};
   sigprocmask(SIG_SETMASK, &none, nullptr);
   if (child.folder.empty() || chdir(child.folder.c_str()) == 0) {
-    execve(launch.program.c_str(), launch.arguments.data(), child.environment ? launch.environment.data() : environ);
+    char** const environment = child.environment ? launch.environment.data() : environ;
+    child.open_program >= 0 ? fexecve(child.open_program, launch.arguments.data(), environment)
+                            : execve(launch.program.c_str(), launch.arguments.data(), environment);
   }
   _exit(write(STDERR_FILENO, launch.complaint.data(), launch.complaint.size()) > 0 ? 127 : 126);
 }

@@ -17,6 +17,7 @@ struct ChildProcess {
   std::string folder;                                   // By default, the parent's.
   std::optional<std::vector<std::string>> environment;  // Likewise.
   void (*prepare)() = nullptr;  // Runs in the child, which still shares our memory, so it may only make system calls.
+  int open_program = -1;        // If given, the file to run, which may have lost its name.
 };
 
 // As execve takes them.

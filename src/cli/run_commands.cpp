@@ -40,12 +40,28 @@ constexpr std::chrono::hours kLongestHostTimeout = 1000h;
 const WallTime kCommandBegan = WallClock::now();
 
 // Zero where a flag was not given.
-struct Timings {
+constexpr uint64_t kLeastLimitBytes = 10'000'000;
+
+// The flags that `resume` may give anew.
+struct ChangeableFlags {
   Duration checkpoint_every{};
   Duration host_timeout{};
   Duration stuck_timeout{};
+  cluster::RoomLimits limits;
+
+  static void add_limit(CLI::App& command, const std::string& name, uint64_t& bytes, const std::string& help) {
+    const auto store = [&bytes](const std::string& text) {
+      bytes = scenario::parse_bytes(text);
+      if (bytes < kLeastLimitBytes) {
+        throw InputError("it must be at least " + scenario::format_bytes(kLeastLimitBytes));
+      }
+    };
+    add_parsed_option(command, name, store, help)->type_name("SIZE");
+  }
 
   void add_to(CLI::App& command) {
+    add_limit(command, "--memory", limits.memory_bytes, "The most memory that the run may take on each host");
+    add_limit(command, "--disk", limits.disk_bytes, "The most disk that the run may take on each host");
     add_period_option(command, "--checkpoint-every", checkpoint_every,
                       "Wall time between checkpoints; by default it suits what they cost");
     add_period_option(command, "--host-timeout", host_timeout, "Wall time before a silent host is given up");
@@ -57,6 +73,8 @@ struct Timings {
     settings.checkpoint_every = checkpoint_every > 0s ? checkpoint_every : settings.checkpoint_every;
     settings.host_timeout = host_timeout > 0s ? host_timeout : settings.host_timeout;
     settings.stuck_timeout = stuck_timeout > 0s ? stuck_timeout : settings.stuck_timeout;
+    settings.limits = {limits.memory_bytes > 0 ? limits.memory_bytes : settings.limits.memory_bytes,
+                       limits.disk_bytes > 0 ? limits.disk_bytes : settings.limits.disk_bytes};
     if (settings.host_timeout < kShortestHostTimeout) {
       throw InputError("--host-timeout must be at least " + scenario::format_duration(kShortestHostTimeout));
     }
@@ -139,8 +157,8 @@ struct RunOptions {
   ScenarioOptions scenario;
   ClusterOptions hosts;
   fs::path out;
-  Timings timings{cluster::RunSettings{}.checkpoint_every, cluster::RunSettings{}.host_timeout,
-                  cluster::RunSettings{}.stuck_timeout};
+  ChangeableFlags changeable{cluster::RunSettings{}.checkpoint_every, cluster::RunSettings{}.host_timeout,
+                             cluster::RunSettings{}.stuck_timeout};
   std::vector<std::string> traced;
   StudyOptions study;
   std::string id;
@@ -176,7 +194,7 @@ void run(const RunOptions& options, const CLI::App& command) {
                                 .spares = options.hosts.spares(),
                                 .copies = options.hosts.copies(),
                                 .local_racks = options.hosts.racks};
-  options.timings.apply(settings);
+  options.changeable.apply(settings);
   settings.stop_at = options.state.stop_at();
   const std::string id = options.id.empty() ? cluster::new_run_id() : options.id;
   const fs::path usual_out =
@@ -225,7 +243,7 @@ void add_run(CLI::App& app) {
   command.add_option("-o,--out", options->out, "Where the results go. Default: results/ID")->type_name("DIR");
   add_host_options(command, options->hosts);
   add_detach_flag(command, options->detaches);
-  options->timings.add_to(command);
+  options->changeable.add_to(command);
   command.add_option("--strace", options->traced, "Log this guest's system calls to guests/GUEST/strace")
       ->type_name("GUEST")
       ->allow_extra_args(false);
@@ -275,7 +293,7 @@ bool stop_old_run(const fs::path& cluster_file, const std::string& run, const fs
 void add_resume(CLI::App& app) {
   struct Options {
     ExistingRun existing;
-    Timings timings;
+    ChangeableFlags changeable;
     StudyFolder study_folder;
     bool as_new_run = false;
     bool detaches = false;
@@ -283,7 +301,7 @@ void add_resume(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& command = *app.add_subcommand("resume", "Go on with a run from its last checkpoint, or with a study");
   options->existing.add_to(command);
-  options->timings.add_to(command);
+  options->changeable.add_to(command);
   add_detach_flag(command, options->detaches);
   command.add_flag("--as-new-run", options->as_new_run, "Go on without a majority of the hosts, under a new run id");
   options->study_folder.add_to(command);
@@ -305,7 +323,7 @@ void add_resume(CLI::App& app) {
         .as_new_run = options->as_new_run,
         .adjust =
             [&](cluster::RunSettings& settings) {
-              options->timings.apply(settings);
+              options->changeable.apply(settings);
               if (options->detaches && settings.stop_at != kNever) {
                 throw InputError("--detach is not for a run that saves a state, since the state is its results folder");
               }

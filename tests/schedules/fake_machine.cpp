@@ -13,6 +13,7 @@ std::optional<std::string> find_defect() { return std::nullopt; }
 std::optional<std::string> find_defect_for_vms() { return std::nullopt; }
 std::filesystem::path worker_program() { return "/simclock-worker"; }
 uint64_t identify_folder(const std::filesystem::path&) { return 1 + schedules::world().machine().number; }
+std::filesystem::path kept_worker_program() { return worker_program(); }
 uint64_t build_id() { return 1; }
 Duration time_cores() { return 30ms; }
 Traits measure_traits() { return {{"its CPU's undefined flags", schedules::world().machine().kind_of_cpu}}; }

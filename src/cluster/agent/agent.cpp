@@ -176,6 +176,7 @@ Agent::Agent(const fs::path& data_folder, const Key& key, Log log, FolderUse use
       log_(std::move(log)),
       folder_lock_(lock_data_folder(data_folder, use)) {
   raise_descriptor_limit();
+  kept_worker_program();
   // The workers of the last agent died with it, and their run may never call again.
   std::error_code ignored;
   for (fs::directory_iterator run(data_folder_ / "runs", ignored); run != end(run); run.increment(ignored)) {

@@ -31,7 +31,7 @@ std::optional<std::string> find_defect() {
   if (prctl(PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_OFF, 0, 0, 0) != 0) {
     return "its kernel lacks Syscall User Dispatch, which came with Linux 5.11";
   }
-  if (access(worker_program().c_str(), X_OK) != 0) {
+  if (access(kept_worker_program().c_str(), X_OK) != 0) {
     return "it cannot run " + worker_program().string();
   }
   return cpu::find_defect();

@@ -1,5 +1,6 @@
 #include "cluster/agent/machine.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
 #include <sys/resource.h>
@@ -8,6 +9,7 @@
 #include <algorithm>
 
 #include "base/disk_reserve.h"
+#include "base/file_descriptor.h"
 #include "base/hash.h"
 #include "cluster/agent/control_groups.h"
 #include "cluster/store/disk.h"
@@ -70,29 +72,13 @@ bool has_room_for_twice(uint64_t held_bytes, uint64_t stored_bytes, const std::f
   return free.memory_bytes > kMargin * held_bytes && free.disk_bytes > kMargin * stored_bytes + 2 * kDiskReserve;
 }
 
-std::optional<std::string> MemoryGauge::find_shortage(uint64_t held_bytes) {
-  // No core fills fresh memory faster.
-  constexpr uint64_t kBytesAMillisecond = 2'000'000;
-  constexpr uint64_t kLongestRestInMilliseconds = 1000;
-  if (WallClock::now() < safe_until_) {
-    return std::nullopt;
-  }
-  // Enough to last until the next look.
-  const uint64_t reserve = std::min<uint64_t>(held_bytes / 20, 2'000'000'000);
-  const Capacity capacity = measure_capacity({});
-  const uint64_t free = capacity.memory_bytes;
-  if (free >= reserve) {
-    const uint64_t rest = std::min((free - reserve) / kBytesAMillisecond / capacity.cores, kLongestRestInMilliseconds);
-    safe_until_ = WallClock::now() + std::chrono::milliseconds(rest);
-    return std::nullopt;
-  }
-  return fmt::format(
-      "its guests do not fit in its memory: they hold {}, and {} is left; use more hosts or fewer guests",
-      scenario::format_bytes(held_bytes), scenario::format_bytes(free));
-}
-
 fs::path worker_program() { return fs::read_symlink(kThisProgram).parent_path() / "simclock-worker"; }
 
-uint64_t build_id() { return mix64(build_of(kThisProgram)) ^ build_of(worker_program()); }
+fs::path kept_worker_program() {
+  static const FileDescriptor kWorker(open(worker_program().c_str(), O_PATH | O_CLOEXEC));
+  return fmt::format("/proc/self/fd/{}", kWorker.get());
+}
+
+uint64_t build_id() { return mix64(build_of(kThisProgram)) ^ build_of(kept_worker_program()); }
 
 }  // namespace simclock::cluster

@@ -20,21 +20,13 @@ size_t cores_for_copying();
 // Control groups' limits included.
 Capacity measure_capacity(const std::filesystem::path& data_folder);
 
-class MemoryGauge {
- public:
-  // Why workers that hold this much must stop before Linux starts killing processes, if so. Others' use of memory alone
-  // is no reason.
-  std::optional<std::string> find_shortage(uint64_t held_bytes);
-
- private:
-  WallTime safe_until_;
-};
-
 // Whether a second set of workers is sure to fit beside one that holds this much memory and has this much stored.
 bool has_room_for_twice(uint64_t held_bytes, uint64_t stored_bytes, const std::filesystem::path& data_folder);
 
 // simclock-worker, beside this program.
 std::filesystem::path worker_program();
+// A path, in this process, to the one that was there at the first call. An upgrade then stops no run.
+std::filesystem::path kept_worker_program();
 
 // Equal only where this program and its worker are both the same.
 uint64_t build_id();

@@ -11,6 +11,7 @@
 #include "base/on_exit.h"
 #include "base/overloaded.h"
 #include "cluster/agent/machine.h"
+#include "cluster/agent/memory_gauge.h"
 #include "cluster/agent/permit_forecast.h"
 #include "cluster/agent/traits.h"
 #include "records/format/interval.h"
@@ -204,7 +205,7 @@ engine::HostJob Runner::prepare_job() {
   engine::HostJob job{.scenario = setup.scenario,
                       .plan = start_.plan,
                       .host = share_,
-                      .worker_program = worker_program(),
+                      .worker_program = kept_worker_program(),
                       .bundle_folder = scratch_ / "bundle",
                       .scratch_folder = scratch_ / kWorkFolder,
                       .traced_guests = setup.settings.traced_guests};
@@ -341,7 +342,8 @@ void Runner::report_until(const std::stop_token& stop) {
   bool is_slow = false;
   int64_t told_interval = -1;
   PermitForecast forecast(session_->setup->scenario.window);
-  MemoryGauge memory_gauge;
+  std::optional<MemoryGauge> memory_gauge(std::in_place, session_->address_book.run,
+                                          session_->setup->settings.limits.memory_bytes);
   while (!stop.stop_requested()) {
     mailbox_.run_next(workers_ == 1 && is_slow ? kLookAtOneSlowWorkerEvery : kLookEvery, stop);
     std::unique_lock lock(mutex_);
@@ -364,12 +366,13 @@ void Runner::report_until(const std::stop_token& stop) {
       memory_bytes_ = watch_.measure().memory_bytes;
       workplace_->stocktaker.note_blocks(engine_->bytes_in_blocks());
       workplace_->stocktaker.note_workers(share_, memory_bytes_, slowest_clock(progress));
-      if (const auto shortage = memory_gauge.find_shortage(memory_bytes_);
+      if (const auto shortage = memory_gauge->find_shortage(memory_bytes_);
           shortage && !engine_->give_up_spare_memory()) {
         // It keeps its workplace from now on, and must not keep an election waiting.
         is_sound_ = false;
         lock.unlock();
         workplace_->stocktaker.weigh_by_ending([this] { engine_->kill_workers(); }, stop);
+        memory_gauge.reset();
         workplace_->stocktaker.tell();
         tell(Trouble{Trouble::Kind::kShortOfMemory, *shortage});
         sleep_for(kForever, stop);

@@ -71,6 +71,7 @@ Policy policy_for(const Setup& setup, const RecordGatherer& gatherer, const Coor
           .checkpoint_every = setup.settings.checkpoint_every,
           .host_timeout = setup.settings.host_timeout,
           .copies = setup.settings.copies,
+          .limits = setup.settings.limits,
           .is_deputy = beginning.is_by_deputy,
           .surveyed = beginning.surveyed};
 }

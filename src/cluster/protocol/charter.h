@@ -69,15 +69,25 @@ struct ListedHost {
   }
 };
 
+// The most that a run may take on each host. Each is 0 if there is no limit.
+struct RoomLimits {
+  uint64_t memory_bytes = 0;
+  uint64_t disk_bytes = 0;
+
+  bool operator==(const RoomLimits&) const = default;
+  SIMCLOCK_FIELDS(memory_bytes, disk_bytes)
+};
+
 // Those that `resume` may change.
 struct ChangeableSettings {
   Duration checkpoint_every{};
   Duration host_timeout{};
   Duration stuck_timeout{};
   uint32_t copies = 2;
+  RoomLimits limits;
 
   bool operator==(const ChangeableSettings&) const = default;
-  SIMCLOCK_FIELDS(checkpoint_every, host_timeout, stuck_timeout, copies)
+  SIMCLOCK_FIELDS(checkpoint_every, host_timeout, stuck_timeout, copies, SinceFormat(11, limits))
 };
 
 // What the run is to go on with, whoever coordinates it.

@@ -182,7 +182,11 @@ void Leader::on_notice(HostId host, const Notice& notice) {
     return;
   }
   if (const auto* stock = std::get_if<Stock>(&notice.body)) {
-    return roster_.stocks().note(host, *stock);
+    roster_.stocks().note(host, within(policy_.limits, *stock));
+    if (driver_ && notice.epoch == epoch_) {
+      act(recovery_.room().review_limit(*driver_, host));
+    }
+    return;
   }
   if (rehearsal_ && notice.epoch == rehearsal_->team().epoch) {
     rehearsal_->on_notice(host, notice);

@@ -101,6 +101,7 @@ struct Policy {
   Instant no_checkpoint_before;  // Unless one is asked for.
   Duration host_timeout = 5s;
   uint32_t copies = 2;
+  RoomLimits limits;
   Duration commit_gap = 100ms;
   size_t clerks = 7;       // As for Committer.
   bool is_deputy = false;  // It coordinates for the hosts, and so only while the run is left to them.

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/disk_reserve.h"
+#include "scenario/units.h"
 
 namespace simclock::cluster {
 namespace {
@@ -58,14 +59,34 @@ Decision RoomPolicy::on_shortage(const EpochDriver& driver, const Shortage& shor
   return of_memory ? Decision(Restart{host_name(shortage.host), cause}) : MakeRoom{shortage.host, cause};
 }
 
+// No write is refused for the limit, so no plan can hold back the records.
+Decision RoomPolicy::review_limit(const EpochDriver& driver, HostId host) {
+  const Stock& stock = *roster_.stocks().of(host);
+  const uint64_t most = policy_.limits.disk_bytes;
+  if (most == 0 || bytes_of_run(stock) <= most || !driver.running() || !driver.has_committed() || driver.finishing() ||
+      driver.proposal().ledger.outcome) {
+    return GoOn{};
+  }
+  const Shortage shortage{host, Shortage::Of::kDisk,
+                          fmt::format("it has {} of the run, which is more than the run's --disk of {}",
+                                      scenario::format_bytes(bytes_of_run(stock)), scenario::format_bytes(most))};
+  return bytes_of_logs(stock) > most ? failure_for(driver, shortage) : on_shortage(driver, shortage);
+}
+
 Verdict RoomPolicy::failure_for(const EpochDriver& driver, const Shortage& shortage) const {
   const size_t members = driver.team().members.size();
   Hosts away = roster_.where(&HostStanding::is_listed);
   std::erase_if(away, [this](HostId host) { return roster_.is_connected(host); });
+  // Whatever was refused last is seldom what has taken the room.
+  const Stock* stock = shortage.of == Shortage::Of::kMemory ? nullptr : roster_.stocks().of(shortage.host);
+  const bool is_over_limit =
+      stock != nullptr && policy_.limits.disk_bytes > 0 && bytes_of_run(*stock) > policy_.limits.disk_bytes;
+  const std::optional<std::string> records = stock != nullptr ? blame_on_records(*stock) : std::nullopt;
+  const std::string reason = !records ? shortage.reason : is_over_limit ? shortage.reason + "; " + *records : *records;
   Verdict verdict{
       Verdict::Kind::kFailed,
       fmt::format("the run does not fit on {} host{} ({}){}; once there is room, `simclock resume` can go on", members,
-                  members == 1 ? "" : "s", blame(shortage.host, shortage.reason),
+                  members == 1 ? "" : "s", blame(shortage.host, reason),
                   away.empty() ? "" : ", and has lost " + host_names(away)),
       shortage.is_of_guests() && !may_have_room(away, driver) ? Remedy::kNone : Remedy::kMoreHosts};
   verdict.cause = shortage.of == Shortage::Of::kMemory ? FailureCause::kFullMemory : FailureCause::kFullDisks;

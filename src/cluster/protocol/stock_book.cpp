@@ -1,10 +1,14 @@
 #include "cluster/protocol/stock_book.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <numeric>
 #include <utility>
 #include <vector>
+
+#include "scenario/units.h"
 
 namespace simclock::cluster {
 namespace {
@@ -36,6 +40,30 @@ uint64_t bytes_of_final_files(const Stock& stock) {
 }
 
 uint64_t bytes_of_run(const Stock& stock) { return stock.passing_bytes + bytes_under(stock, ""); }
+
+Stock within(const RoomLimits& limits, Stock stock) {
+  if (const uint64_t most = limits.memory_bytes; most > 0) {
+    stock.memory_free_bytes = std::min(stock.memory_free_bytes, most - std::min(most, stock.memory_held_bytes));
+    stock.memory_held_bytes = std::min(stock.memory_held_bytes, most);
+    stock.memory_before_bytes = std::min(stock.memory_before_bytes, most);
+  }
+  if (const uint64_t most = limits.disk_bytes; most > 0) {
+    stock.disk_free_bytes = std::min(stock.disk_free_bytes, most - std::min(most, bytes_of_run(stock)));
+    stock.disk_size_bytes = std::min(stock.disk_size_bytes, most);
+  }
+  return stock;
+}
+
+std::optional<std::string> blame_on_records(const Stock& stock) {
+  const uint64_t logs = bytes_of_logs(stock);
+  if (logs <= bytes_of_run(stock) / 2 || !matters_beside(logs, stock.disk_size_bytes)) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "the records would fill its disk, where they take {}. `simclock free` takes them off the hosts while a run goes "
+      "on",
+      scenario::format_bytes(logs));
+}
 
 // Guests that are being restored, or are repeating what they did, will be as large again as they have been seen.
 void StockBook::note(HostId host, Stock stock) {

@@ -12,6 +12,10 @@ uint64_t bytes_of_final_files(const Stock& stock);
 uint64_t bytes_of_logs(const Stock& stock);
 // All that the run takes of the host's disk.
 uint64_t bytes_of_run(const Stock& stock);
+// As if the host had no more room than the limits leave the run.
+Stock within(const RoomLimits& limits, Stock stock);
+// Nothing unless they take most of what the run has on the host.
+std::optional<std::string> blame_on_records(const Stock& stock);
 
 // What a coordinator knows of hosts' room and guests' sizes. A host that has said nothing has no limits.
 class StockBook {

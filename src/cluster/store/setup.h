@@ -32,19 +32,22 @@ struct RunSettings {
   Instant stop_at = kNever;  // A study's warm-up takes a checkpoint there, and never goes further.
   uint32_t copies = 2;
   uint32_t local_racks = 0;  // Local hosts are dealt out among so many, in order.
+  RoomLimits limits;
 
   // The ledger has the last word on these.
   [[nodiscard]] ChangeableSettings changeable() const {
-    return {checkpoint_every, host_timeout, stuck_timeout, copies};
+    return {checkpoint_every, host_timeout, stuck_timeout, copies, limits};
   }
   void change_to(const ChangeableSettings& other) {
     checkpoint_every = other.checkpoint_every;
     host_timeout = other.host_timeout;
     stuck_timeout = other.stuck_timeout;
     copies = other.copies;
+    limits = other.limits;
   }
   SIMCLOCK_FIELDS(placement, core_limit, checkpoint_every, host_timeout, stuck_timeout, traced_guests,
-                  SinceFormat(3, spares), SinceFormat(3, stop_at), SinceFormat(6, copies), SinceFormat(6, local_racks))
+                  SinceFormat(3, spares), SinceFormat(3, stop_at), SinceFormat(6, copies), SinceFormat(6, local_racks),
+                  SinceFormat(11, limits))
 };
 
 // All that a run starts from: its checkpoint at time 0. Every host keeps it, so any of them can tell a new coordinator.

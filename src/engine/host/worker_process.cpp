@@ -30,10 +30,12 @@ WorkerProcess::WorkerProcess(const std::string& program, WorkerId worker, const 
   const auto nothing = FileDescriptor::open("/dev/null", O_RDONLY);
   const FileDescriptor task_memory = SharedTask::create();
   task_ = std::make_unique<SharedTask>(task_memory);
-  pid_ = start_child(
-      {{program, std::to_string(worker)},
-       {nothing.get(), last_words_.get(), last_words_.get(), far_end.get(), job.get(), exchange.memory.get(),
-        exchange.relay_bell.get(), task_memory.get(), spool.descriptor(), spool.blocks().descriptor()}});
+  const auto file = FileDescriptor::open(program, O_PATH);
+  pid_ = start_child({.arguments = {"simclock-worker", std::to_string(worker)},
+                      .descriptors = {nothing.get(), last_words_.get(), last_words_.get(), far_end.get(), job.get(),
+                                      exchange.memory.get(), exchange.relay_bell.get(), task_memory.get(),
+                                      spool.descriptor(), spool.blocks().descriptor()},
+                      .open_program = file.get()});
   listener_ = std::thread([this, &on_event] { listen(on_event); });
 }
 

@@ -44,11 +44,13 @@ void ensure_fixed_layout(char** argv) {
   const bool has_new_persona = persona != wanted && personality(wanted) >= 0;
   if (stack.rlim_cur <= kLargestWorkerStack && !has_new_persona &&
       !(persona != wanted && host_memory::is_in_guests_way() && may_draw_addresses_again())) {
+    // Linux has named it after the link by which it was started, since an upgrade may have removed its file.
+    prctl(PR_SET_NAME, basename(argv[0]));
     return;
   }
   stack.rlim_cur = std::min(stack.rlim_cur, kLargestWorkerStack);
   setrlimit(RLIMIT_STACK, &stack);
-  execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), argv);
+  execv("/proc/self/exe", argv);
   throw_errno("starting again with another address layout");
 }
 
