@@ -184,7 +184,7 @@ void Leader::on_notice(HostId host, const Notice& notice) {
   if (const auto* stock = std::get_if<Stock>(&notice.body)) {
     roster_.stocks().note(host, within(policy_.limits, *stock));
     if (driver_ && notice.epoch == epoch_) {
-      act(recovery_.room().review_limit(*driver_, host));
+      act(recovery_.room().review_stock(*driver_, host));
     }
     return;
   }

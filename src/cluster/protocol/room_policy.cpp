@@ -60,8 +60,13 @@ Decision RoomPolicy::on_shortage(const EpochDriver& driver, const Shortage& shor
 }
 
 // No write is refused for the limit, so no plan can hold back the records.
-Decision RoomPolicy::review_limit(const EpochDriver& driver, HostId host) {
+Decision RoomPolicy::review_stock(const EpochDriver& driver, HostId host) {
   const Stock& stock = *roster_.stocks().of(host);
+  // Freeing takes a checkpoint, so it must come while one still fits.
+  if (bytes_of_logs(stock) > std::max(stock.disk_free_bytes, kDiskReserve)) {
+    io_.warn(
+        "the records have taken over half of a host's room; on a cluster, `simclock free` takes them off the hosts");
+  }
   const uint64_t most = policy_.limits.disk_bytes;
   if (most == 0 || bytes_of_run(stock) <= most || !driver.running() || !driver.has_committed() || driver.finishing() ||
       driver.proposal().ledger.outcome) {

@@ -15,7 +15,7 @@ class RoomPolicy {
   void begin_epoch(const engine::Plan& plan) { shortages_.begin_epoch(plan); }
   Decision on_shortage(const EpochDriver& driver, const Shortage& shortage);
   // After the host has taken stock.
-  Decision review_limit(const EpochDriver& driver, HostId host);
+  Decision review_stock(const EpochDriver& driver, HostId host);
   // After each try at a checkpoint. Returns whether guests are to move, so that the next one fits.
   bool moves_to_make_room(const EpochDriver& driver);
 

@@ -11,7 +11,7 @@ import time
 import pytest
 
 from support.disk_faults import DiskFault
-from support.harness import PROGRAMS, Run, flags, live_glob, live_packs, wait_for
+from support.harness import PROGRAMS, SIMCLOCK, Run, flags, live_glob, live_packs, wait_for
 from support.recovering import run_to, until
 from support.rig import DESKS, PORT
 
@@ -65,6 +65,45 @@ def mock_memory(rig, host):
 
 def states(run):
     return [host["state"] for host in run.hosts]
+
+
+@pytest.mark.parametrize("flag, size, cause", [("memory", "memory", "full_memory"), ("disk", "files", "full_disks")])
+def test_a_run_fails_by_its_own_limit_and_is_resumed_with_a_higher_one(simclock, hoarders, flag, size, cause):
+    scenario = hoarders(2, **{size: 30})
+    with simclock.held_at(5):
+        run = simclock.start(scenario, **{flag: "20MB"}).wait(status=1)
+    assert f"more than the run's --{flag} of 20 MB" in run.summary["reason"]
+    assert run.summary["cause"] == cause
+    assert simclock.start_resume(run.dir, **{flag: "2GB"}).wait().digest == simclock.run(scenario).digest
+
+
+def test_a_study_gives_more_hosts_to_a_run_that_outgrows_its_own(simclock, make_rig, hoarders):
+    rig = make_rig(5)
+    shows = [mock_memory(rig, host) for host in rig.hosts]
+    for show_free in shows:
+        show_free(100_000)
+    scenario = hoarders(4, memory=30)
+    with simclock.held_at(5):
+        study = rig.start(scenario, seeds="1..5", placement=None, cores=1, memory="80MB")
+        wait_for(lambda: "short of memory, so it will go on with more" in study.said, "a run to outgrow its host")
+    assert study.wait().said.count(": completed") == 5
+
+
+def test_an_upgrade_under_running_agents_stops_no_run(simclock, make_rig, hoarders):
+    installed = simclock.fresh_path("bin")
+    installed.mkdir()
+    for name in "simclock", "simclock-worker":
+        shutil.copy(SIMCLOCK.parent / name, installed)
+    rig = make_rig(3)
+    for host in rig.hosts:
+        rig.kill_agent(host)
+        rig.start_agent(host, program=installed / "simclock")
+    scenario = hoarders(6)
+    with checkpointed(simclock, rig, scenario) as run:
+        for name in "simclock", "simclock-worker":
+            os.replace(shutil.copy("/bin/true", installed / "next"), installed / name)
+        rig.kill_agent(2)
+    assert run.wait().digest == simclock.run(scenario).digest
 
 
 def test_half_full_disks_survive_a_lost_host(simclock, make_rig, hoarders):

@@ -46,6 +46,34 @@ def assert_all_have(study, seeds, hosts):
     assert {(each["status"], each["hosts"], each["copies"]) for each in summaries} == {("completed", hosts, 2)}
 
 
+def drain_one_and_kill_another(rig, study):
+    """Before the study can give its run a new host."""
+    study.process.send_signal(signal.SIGSTOP)
+    rig.agents[2].terminate()
+    assert rig.agents[2].wait(timeout=120) == 0
+    rig.kill_agent(0)
+    study.process.send_signal(signal.SIGCONT)
+
+
+def test_a_studys_run_gets_a_new_host_for_each_that_it_loses(simclock, make_rig):
+    rig = one_core_hosts(make_rig, 5)
+    with simclock.held_at(0.5):
+        study = start_study(rig, "1", cluster=one_at_a_time(rig))
+        await_saving(study, 1)
+        for lost in 0, 1:
+            rig.kill_agent(lost)
+            expected = ["drained"] * (lost + 1) + ["member"] * 3
+            hosts = study.dir / "seed-1/hosts.json"
+            wait_for(lambda: [host["state"] for host in json.loads(hosts.read_text())] == expected, "a new host")
+    assert_all_have(study.wait(), [1], hosts=5)
+    assert not (study.dir / "seed-1.set-aside-1").exists()
+
+
+def test_jobs_limits_the_runs_that_go_at_once(simclock):
+    assert "Running 3 seeds, 1 at a time" in simclock.run(SLEEPER, seeds="1..3", jobs=1, cores=1).said
+    assert "--jobs is for a study" in simclock.run(SLEEPER, jobs=1, status=2).said
+
+
 def test_spares_take_a_studys_runs_once_its_host_is_lost(simclock, make_rig):
     rig = one_core_hosts(make_rig, 4)
     with simclock.held_at(0.5):
@@ -331,9 +359,7 @@ def test_a_run_that_a_drain_has_left_short_outlives_a_crash(simclock, make_rig, 
     with simclock.held_at(0.5):
         study = start_study(rig, "1", cluster=one_at_a_time(rig))
         await_saving(study, 1)
-        rig.agents[2].terminate()
-        assert rig.agents[2].wait(timeout=120) == 0
-        rig.kill_agent(0)
+        drain_one_and_kill_another(rig, study)
     assert_all_have(study.wait(), [1], hosts=hosts - 2)
     assert (study.dir / "seed-1.set-aside-1/summary.json").exists()
 
@@ -349,9 +375,7 @@ def test_a_run_that_was_set_aside_keeps_no_agent_from_leaving(simclock, make_rig
     with simclock.held_at(0.5):
         study = start_study(rig, "1", cluster=one_at_a_time(rig))
         await_saving(study, 1)
-        rig.agents[2].terminate()
-        rig.agents[2].wait(timeout=120)
-        rig.kill_agent(0)
+        drain_one_and_kill_another(rig, study)
     aside = json.loads((study.wait().dir / "seed-1.set-aside-1/summary.json").read_text())
     assert (rig.data(1) / "runs" / aside["run"] / "vote").exists()
     # This one was down when the study released the run, and has only the others' word.

@@ -52,6 +52,10 @@ void Storm::free_hosts() {
           const Disk::File synced = disk.find_synced(path)) {
         archive_[path] = synced->synced_bytes;
       }
+      // The audit reads the output before any command could write it again.
+      if (name.starts_with("guests/")) {
+        archive_[fmt::format("{}/{}", kResults, name)] = file->bytes;
+      }
     }
   });
   if (random_.chance(0.7)) {
