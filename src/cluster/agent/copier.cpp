@@ -115,8 +115,8 @@ void Copier::merge(Merge request) {
     Merged answer{{request.volume}};
     std::vector<StoredFile> logs;
     std::ranges::transform(request.logs, std::back_inserter(logs), &Wanted::file);
-    constexpr size_t kConnections = 8;
-    RemoteFiles remote(assignment_.session->address_book, kConnections);
+    
+    RemoteFiles remote(assignment_.session->address_book, 1);
     try {
       const auto read = [&](size_t log) {
         demand_room(Obtain::Purpose::kNewCheckpoint, logs[log].length);

@@ -490,7 +490,10 @@ HostAnswer Leader::shelve(const HostRequest& request) {
     return {kRefused, blame(*host, "its disk has no room for the checkpoint that must come first")};
   }
   if (epoch_.number > last) {
-    driver_->checkpoint_soon();
+    // None could pass those logs while the workers still repeat what is in them.
+    if (recoveries_.clock() >= recoveries_.high_water() && recoveries_.clock() > manifest.id.at && !driver_->checkpointing()) {
+      driver_->checkpoint_soon();
+    }
   } else if (survivors_of(*driver_) && !rehearsal_) {
     call_election(true);
   } else if (!wants_new_plan_) {

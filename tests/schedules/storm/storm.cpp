@@ -247,7 +247,9 @@ void Storm::mend() {
 
 void Storm::await_errands() {
   using enum Verb;
-  const auto open = [this] { return running({kDetach, kStop, kCollect, kAdd, kDrain, kRefused, kFree}); };
+  const auto open = [this] { return running({kDetach, kStop, kCollect, kAdd, kDrain, kRefused}); };
+  // It needs the clock to go on.
+  EXPECT_TRUE(schedule_.run_until([this] { return running({kFree}).empty(); }, kLongEnough)) << "`free` hangs";
   // The run's end would release any that waits in vain.
   const Instant gate = std::exchange(guests_.gate, is_ending() ? kNever : guests_.end() - records::kInterval);
   EXPECT_TRUE(schedule_.run_until([&] { return open().empty(); }, kLongEnough))
