@@ -115,7 +115,7 @@ void Copier::merge(Merge request) {
     Merged answer{{request.volume}};
     std::vector<StoredFile> logs;
     std::ranges::transform(request.logs, std::back_inserter(logs), &Wanted::file);
-    
+
     RemoteFiles remote(assignment_.session->address_book, 1);
     try {
       const auto read = [&](size_t log) {

@@ -491,7 +491,8 @@ HostAnswer Leader::shelve(const HostRequest& request) {
   }
   if (epoch_.number > last) {
     // None could pass those logs while the workers still repeat what is in them.
-    if (recoveries_.clock() >= recoveries_.high_water() && recoveries_.clock() > manifest.id.at && !driver_->checkpointing()) {
+    if (recoveries_.clock() >= recoveries_.high_water() && recoveries_.clock() > manifest.id.at &&
+        !driver_->checkpointing()) {
       driver_->checkpoint_soon();
     }
   } else if (survivors_of(*driver_) && !rehearsal_) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "base/compression.h"
 #include "base/disk_wait.h"
 #include "base/file_descriptor.h"
 #include "base/serialize.h"
@@ -17,6 +18,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kKind = "SCLEDGR\n";
+// Each epoch's logs have a few whole ledgers, and those list the logs of all earlier epochs.
+constexpr uint32_t kFirstCompressedFormat = 11;
 
 struct LoggedLedger {
   std::string run;  // A run that adopts another's logs does not go on from all that those say.
@@ -48,8 +51,12 @@ std::optional<LogFrame> frame_at(const fs::path& run_folder, const std::string& 
 
 std::optional<LoggedLedger> decode_logged(std::string_view contents) {
   const auto opened = unseal(kKind, contents);
-  return opened ? std::optional(decode_stored<LoggedLedger>(std::string(opened->payload), opened->format))
-                : std::nullopt;
+  if (!opened) {
+    return std::nullopt;
+  }
+  const bool is_compressed = opened->format.version >= kFirstCompressedFormat;
+  return decode_stored<LoggedLedger>(is_compressed ? decompress(opened->payload) : std::string(opened->payload),
+                                     opened->format);
 }
 
 std::optional<LoggedLedger> last_ledger_in(const fs::path& run_folder, const std::string& log) {
@@ -83,7 +90,7 @@ Bytes ledger_frame(const std::string& log, ByteView contents) {
 }  // namespace
 
 Bytes encode_logged_ledger(const fs::path& run_folder, const Ledger& ledger) {
-  const std::string sealed = seal(kKind, encode(LoggedLedger{run_folder.filename(), ledger}));
+  const std::string sealed = seal(kKind, compress(encode(LoggedLedger{run_folder.filename(), ledger})));
   return {sealed.begin(), sealed.end()};
 }
 
