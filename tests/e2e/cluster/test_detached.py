@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from support.harness import wait_for
+from support.harness import Run, wait_for
 from support.rig import DESKS
 from support.tickers import TICKERS, check_result
 
@@ -161,3 +161,31 @@ def test_a_coordinator_whose_host_is_drained_hands_over_without_a_recovery(simcl
     attached = attach(rig, run)
     check_result(simclock, attached)
     assert attached.summary["recoveries"] == []
+
+
+def test_the_hosts_give_up_the_records_that_two_machines_keep(simclock, make_rig):
+    rig = make_rig(3)
+
+    def free_on(machine, run):
+        folder = simclock.fresh_path(machine)
+        named = [*rig._inside(DESKS[1]), "unshare", "--uts", "sh", "-c", f'hostname {machine} && exec "$@"', "sh"]
+        return Run(simclock, folder, ["free", folder, "--cluster", rig.file, "--run", run], named).wait()
+
+    def first_logs(run):
+        return [log for host in rig.hosts for log in (rig.data(host) / "runs" / run / "records").glob("00000[1-3]-*")]
+
+    talk = "n=0; while sleep 0.01; do for i in {1..300}; do :; done; echo $((++n)); done"
+    scenario = {"duration": "1000h", "guests": {"g": {"count": 3, "run": ["bash", "-c", talk]}}}
+    started = detach(rig, scenario)
+    run = started.summary["run"]
+    wait_for(lambda: rig.collect(started.dir).wait(None).summary["saved_until_ns"] > 1e9, "some records")
+    one = free_on("one", run)
+    assert "still keep all records" in one.said and first_logs(run)
+    assert "no longer keep the records before" in free_on("other", run).said
+    wait_for(lambda: not first_logs(run), "the hosts to remove them")
+    assert "use a copy of a folder that has them" in rig.collect(simclock.fresh_path("new"), run=run).wait(1).said
+    rig.kill_agent(2)
+    rig.command("stop", started.dir, started.dir).wait()
+    lines = rig.collect(one.dir).wait().stdout("g0").split()
+    assert lines == [str(number + 1) for number in range(len(lines))] and lines
+    one.verify()
