@@ -238,6 +238,9 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
           std::max({beginning.rival_saved_until.value_or(kStart), vote.ledger().saved_until, vote.confirmed_until});
       surveyed[host] = {.problem = problem};
       beginning.contacts[host].reject(problem);
+      // The other history's table of hosts may differ, without any coordinator changing it just now.
+      const Ledger whole = newest_history(votes_of(surveyed)).value_or(History{}).ledger;
+      beginning.surveyed = std::pair(whole.version, whole.charter);
     }
   }
   try {
