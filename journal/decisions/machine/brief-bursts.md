@@ -41,8 +41,9 @@ CPU seconds of the whole command, for runs that went side by side on a machine a
 | Without the last rule | 20.0 | 27.4 | 1.37 |
 | With it | 19.7 | 26.3 | 1.34 |
 | The same, all on one core of the host | 44.7 | 54.7 | 1.22 |
+| The final build, three times, at a load of 95 | 32.0, 37.0, 34.6 | 40.9, 46.6, 45.8 | 1.28, 1.26, 1.32 |
 
-So the target of 1.3 is about reached, but not shown. On two cores Garage really does more: it makes a fifth more calls, and its own code takes a quarter more of the profile.
+So the target of 1.3 is reached only within the noise. On two cores Garage really does more: it makes a fifth more calls, and its own code takes a quarter more of the profile.
 
 ## What is left
 A stop still costs about 0.5 µs, and no part has over a fifth of that. A thread that has ever used the x87 unit, as most of Ceph's have, costs 0.15 µs more for `xsave` and two `xrstor`s, which is 3% of corvid-repair.

@@ -10,7 +10,9 @@ Three nodes stored and read 1,000 objects on one worker, on a busy machine. The 
 | --- | --- | --- |
 | 0.14.0 | 1.25 | 94,000 |
 | A process that roams has a fence of its own | 1.15 | 94,000 |
-| The mapping is cut short at the yard | Not timed | 14, as with 1 GiB |
+| The mapping is cut short at the yard | See below | 14, as with 1 GiB |
+
+In three pairs of runs at a load of 95, the final build took 34.8, 32.9 and 38.4 CPU seconds with 1 TiB, and 32.0, 37.0 and 34.6 with 1 GiB. That is 1.02 times in all, and single pairs differ by a tenth either way.
 
 **The fence.** Over a quarter of the loss was in `memset`. All of a worker's processes shared one [fence](fencing-loads.md), and its 256 KiB were written twice at each change to or from a roamer.
 
