@@ -104,8 +104,17 @@ void print_costs(const engine::Plan& plan, const scenario::Scenario& scenario, s
                                   scenario::format_bytes(guests * engine::cost::kAssumedGuestBytes),
                                   scenario::format_bytes(engine::cost::kAssumedGuestBytes)));
   print_disk(scenario, copies);
-  print_row("slowdown", fmt::format("about {}, if each guest sends {} packets a second",
-                                    rounded(plan.predicted_slowdown), engine::cost::kAssumedPacketsOfAGuest));
+}
+
+// No host can pass another's clock by more than the lookahead, and news of that clock takes half a round trip.
+void print_round_trip(const engine::Plan& plan, const engine::PlanRequest& request, Duration window) {
+  const std::string usual = format_duration(request.host_round_trip) + " between hosts";
+  if (plan.lookahead_between_hosts >= kForever) {
+    return print_row("round trip", usual + ", which costs nothing while one host has all the guests");
+  }
+  const double floor = in_seconds(request.host_round_trip) / 2 / in_seconds(plan.lookahead_between_hosts + window);
+  print_row("round trip", fmt::format("{}, which alone keeps the slowdown above {} while their guests are busy", usual,
+                                      rounded(floor)));
 }
 
 // None if it is not worth mentioning. A sketch is quick, and seldom promises less than the whole plan gives.
@@ -162,6 +171,13 @@ void check(const ScenarioOptions& scenario_options, const ClusterOptions& host_o
   print_scenario(scenario);
   print_placement(plan, request.hosts.size());
   print_costs(plan, scenario, std::min<size_t>(request.hosts.size(), host_options.copies()));
+  print_row("wall time", fmt::format("about {} at the slowdown below, if the run lasts its whole duration",
+                                     describe_wait(in_seconds(scenario.duration) * plan.predicted_slowdown)));
+  if (!host_options.cluster_file.empty() && request.hosts.size() > 1) {
+    print_round_trip(plan, request, scenario.window);
+  }
+  print_row("slowdown", fmt::format("about {}, if each guest sends {} packets a second",
+                                    rounded(plan.predicted_slowdown), engine::cost::kAssumedPacketsOfAGuest));
   if (request.placement == engine::Placement::kSpread && hosts_used(plan) > 1) {
     print_fewer_hosts(planner, request, plan.predicted_slowdown);
   }

@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <cmath>
 #include <fstream>
 #include <set>
 
@@ -58,6 +60,16 @@ std::string resume_command(const std::filesystem::path& results, std::string_vie
 
 std::string counted(size_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+std::string describe_wait(double seconds) {
+  constexpr std::array<std::pair<const char*, double>, 3> kUnits{{{"days", 86400}, {"hours", 3600}, {"minutes", 60}}};
+  for (const auto& [unit, length] : kUnits) {
+    if (seconds >= 2 * length) {
+      return fmt::format("{:.0f} {}", seconds / length, unit);
+    }
+  }
+  return counted(std::max(std::lround(seconds), 1L), "second");
 }
 
 std::string describe_progress(const cluster::ProgressLine& line, const cluster::ProgressLine& earlier,

@@ -15,6 +15,8 @@ std::string resume_command(const std::filesystem::path& results, std::string_vie
 
 // Such as "1 guest" or "2 guests".
 std::string counted(size_t count, std::string_view noun);
+// In round words, such as "3 hours".
+std::string describe_wait(double seconds);
 
 // `earlier` is a line from a little before, for the present slowdown.
 std::string describe_progress(const cluster::ProgressLine& line, const cluster::ProgressLine& earlier,

@@ -15,7 +15,9 @@ namespace simclock::cli {
 namespace {
 
 // A few seconds of lines.
-constexpr uint64_t kRecentBytes = 16 << 10;
+constexpr uint64_t kRecentBytes = 32 << 10;
+// About a minute of them.
+constexpr uint64_t kBytesForAPace = 256 << 10;
 
 void print_holdups(const std::vector<cluster::ProgressLine>& recent) {
   std::map<std::string, size_t> lines_by_holder;
@@ -52,6 +54,27 @@ void print_wall_time(const cluster::WallTimeUse& use, std::string_view which) {
   if (use.total() > 0 && !use.by_guest.empty()) {
     fmt::print("The guests that took most of it: {}.\n", list_shares(use.by_guest, use.total(), kMostGuests));
   }
+}
+
+void print_cost_of_round_trips(const cluster::WallTimeUse& use) {
+  constexpr double kWorthSaying = 0.1;
+  constexpr double kMostThatIsMeasurable = 0.99;
+  const auto waiting = use.by_cause.find(cluster::cause_name(Task::kOtherHosts));
+  if (waiting != use.by_cause.end() && waiting->second > kWorthSaying * use.total()) {
+    fmt::print("The round trips between hosts make it {:.1f} times as slow as their work alone would.\n",
+               1 / (1 - std::min(waiting->second / use.total(), kMostThatIsMeasurable)));
+  }
+}
+
+void print_time_left(const std::vector<cluster::ProgressLine>& lines, const cluster::Summary& summary) {
+  if (lines.empty() || lines.back().virtual_ns <= lines.front().virtual_ns || lines.back().activity == "finishing") {
+    return;
+  }
+  const double wall = lines.back().wall_seconds - lines.front().wall_seconds;
+  const auto done = static_cast<double>(lines.back().virtual_ns - lines.front().virtual_ns);
+  const auto left = static_cast<double>(summary.duration_ns - lines.back().virtual_ns);
+  fmt::print("At the pace of the last {}, the rest of its duration takes {}. It ends sooner if its programs do.\n",
+             describe_wait(wall), describe_wait(wall * left / done));
 }
 
 // With the figures of the summary, which is what `run` printed.
@@ -96,7 +119,12 @@ void print_status(const std::filesystem::path& results) {
     for (const cluster::ProgressLine& line : recent) {
       lately.add(line.wall_time);
     }
-    print_wall_time(has_concluded ? folder.usage().wall_time : lately, has_concluded ? "Its" : "The last");
+    const cluster::WallTimeUse use = has_concluded ? folder.usage().wall_time : lately;
+    print_wall_time(use, has_concluded ? "Its" : "The last");
+    print_cost_of_round_trips(use);
+    if (live) {
+      print_time_left(folder.recent_progress(kBytesForAPace), *summary);
+    }
     if (live && summary->hosts > 1) {
       print_holdups(recent);
     }

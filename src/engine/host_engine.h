@@ -172,8 +172,9 @@ struct WorkerProgress {
   Duration crept_for{};                 // Wall time in which it has held its worker.
   uint64_t host_delays = 0;             // It rises some times a second while only the host makes `running` slow.
   Task task = Task::kStarting;
+  Duration computed{};  // Its guests' virtual CPU time in this epoch, up to the last interval that it has closed.
   SIMCLOCK_FIELDS(worker, clock, packets_sent, waited, spun, waiting_for, running, grants, pulse, creeping, crept_for,
-                  host_delays, task)
+                  host_delays, task, computed)
 };
 
 // A line of strace.

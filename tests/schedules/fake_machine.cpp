@@ -16,6 +16,7 @@ uint64_t identify_folder(const std::filesystem::path&) { return 1 + schedules::w
 std::filesystem::path kept_worker_program() { return worker_program(); }
 uint64_t build_id() { return 1; }
 Duration time_cores() { return 30ms; }
+double try_for_cores() { return 1; }
 Traits measure_traits() { return {{"its CPU's undefined flags", schedules::world().machine().kind_of_cpu}}; }
 
 }  // namespace simclock::cluster

@@ -214,6 +214,8 @@ void Agent::serve_connection(std::unique_ptr<Channel> channel, const Greeting& g
       find_run(greeting.run)->add_peer(*call, std::move(channel));
     } else if (std::holds_alternative<BookingCall>(greeting.purpose)) {
       bookings_.serve(*channel, greeting.run);
+    } else if (std::holds_alternative<SpeedCall>(greeting.purpose)) {
+      say(*channel, SpeedTrial{try_for_cores()}, {kTimeToJoin});
     } else if (const auto* about = std::get_if<CaretakerCall>(&greeting.purpose);
                about != nullptr && steward_ != nullptr) {
       const auto answer = [&](Reassurer&) { return steward_->answer(greeting.run, *about); };

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <array>
+#include <ctime>
 #include <mutex>
 #include <numeric>
 #include <vector>
 
 #include "base/hash.h"
 #include "base/parallel.h"
+#include "cluster/agent/machine.h"
 
 namespace simclock::cluster {
 namespace {
@@ -33,6 +35,26 @@ Duration time_one_core() {
 }
 
 }  // namespace
+
+Duration thread_cpu_time() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds{used.tv_sec} + Duration{used.tv_nsec};
+}
+
+double try_for_cores() {
+  // A thread that has slept gets its first time slices early.
+  constexpr Duration kTrial = 50ms;
+  const size_t threads = std::min<size_t>(measure_capacity({}).cores, kMostCoresTimed);
+  std::vector<double> shares(threads);
+  in_parallel(threads, threads, [&](size_t core, size_t) {
+    const WallTime began = WallClock::now();
+    for (const Duration until = thread_cpu_time() + kTrial; thread_cpu_time() < until;) {
+    }
+    shares[core] = in_seconds(kTrial) / in_seconds(WallClock::now() - began);
+  });
+  return std::reduce(shares.begin(), shares.end()) / static_cast<double>(threads);
+}
 
 Duration time_cores() {
   static std::mutex mutex;

@@ -15,4 +15,9 @@ std::optional<Duration> time_round_trip(const HostAddress& address);
 // are sold as alike differ by half, according to their neighbours. It takes about 30 ms, and is remembered for a while.
 Duration time_cores();
 
+Duration thread_cpu_time();
+
+// The share of a core that threads get while they want one. It takes 50 ms of up to four cores.
+double try_for_cores();
+
 }  // namespace simclock::cluster

@@ -14,6 +14,7 @@
 #include <sstream>
 #include <utility>
 
+#include "cluster/agent/timing.h"
 #include "cluster/store/disk.h"
 #include "cluster/transport/mailbox.h"
 
@@ -40,14 +41,8 @@ constexpr uint64_t kLeastGrowth = 16 << 20;
 constexpr uint64_t kLeastSharing = 1 << 20;
 constexpr uint64_t kBytesOfAFault = 4096;
 
-// By the wall's clock, work that had to wait for a core would put the next off for seconds.
-Duration thread_cpu_time() {
-  timespec used{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-  return std::chrono::seconds{used.tv_sec} + Duration{used.tv_nsec};
-}
-
 // When work that was begun at that CPU time will have been paid for, after all that is until `paid_at`.
+// By the wall's clock, work that had to wait for a core would put the next off for seconds.
 WallTime pay_for(Duration began, WallTime paid_at) {
   return std::max(paid_at, WallClock::now()) + (thread_cpu_time() - began) * kShareOfTime;
 }

@@ -85,7 +85,8 @@ Coordinator::Coordinator(const AddressBook& address_book, const SetupFile& setup
       plan_source_(plan_source),
       gatherer_(gatherer),
       reporter_(reporter),
-      leader_(policy_for(setup.setup, gatherer, beginning), *this, WallClock::now()) {}
+      leader_(policy_for(setup.setup, gatherer, beginning), *this, WallClock::now()),
+      balancer_(Balancer::describe(setup.setup.scenario, address_book.is_local)) {}
 
 template <class Work>
 auto Coordinator::while_reporting(Work work, Permits permits) {
@@ -312,6 +313,7 @@ void Coordinator::watch_balance(WallTime now) {
   if (driver == nullptr || now < next_review_) {
     return;
   }
+  speed_trials_.tend(balancer_.speeds(), driver->team().members, now);
   const auto sketch = [&](const Measurements& measured) {
     return while_reporting(
         [&] {
@@ -412,7 +414,7 @@ void Coordinator::adopt(const Hosts& members, const engine::Plan& plan) {
   malloc_trim(0);  // Each epoch's threads leave free memory in heaps of their own.
   desk_.inform_hosts();
   reporter_.on_plan(members, plan);
-  balancer_.begin_epoch(plan);
+  balancer_.begin_epoch(plan, WallClock::now());
 }
 
 Coordinator::Reader& Coordinator::reader_of(HostId host) {

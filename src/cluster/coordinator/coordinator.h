@@ -6,6 +6,7 @@
 #include "cluster/coordinator/host_desk.h"
 #include "cluster/coordinator/plan_source.h"
 #include "cluster/coordinator/reporter.h"
+#include "cluster/coordinator/speed_trials.h"
 
 namespace simclock::cluster {
 
@@ -112,6 +113,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   Mailbox mailbox_;
   Leader leader_;
   Balancer balancer_;
+  SpeedTrials speed_trials_{address_book_};
   WallTime next_review_;
   CheckpointId disks_seen_at_;
   WallTime next_look_at_disks_;

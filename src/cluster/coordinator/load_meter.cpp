@@ -3,28 +3,12 @@
 #include <algorithm>
 
 namespace simclock::cluster {
-namespace {
-
-// Time in the run queue is never quite zero.
-constexpr double kUndisturbed = 0.85;
-// Of a reading. A worker that wants less runs in bursts so short that any wait for a core dwarfs them.
-constexpr double kLeastTellingDemand = 0.25;
-constexpr double kMostAbsence = 0.99;
-
-// A nearly idle host can be cleared of being slow, but not found to be.
-double speed_between(const WorkerUsage& before, const WorkerUsage& after, double wall, double last_known) {
-  const double running = in_seconds(after.running - before.running);
-  const double wanted = running + in_seconds(after.queued - before.queued);
-  const double speed = running > 0 && running < kUndisturbed * wanted ? running / wanted : 1;
-  return wanted < kLeastTellingDemand * wall ? std::max(speed, last_known) : speed;
-}
-
-}  // namespace
 
 void LoadMeter::begin_epoch(const engine::Plan& plan) {
   workers_ = plan.workers;
   hop_seconds_ = plan.hop_seconds;
   is_split_on_one_host_ = workers_.size() > 1 && workers_.front().host == workers_.back().host;
+  speeds_.begin_epoch();
   sightings_.clear();
   for (const engine::WorkerSummary& worker : workers_) {
     sightings_.resize(sightings_.size() + worker.guests.size());
@@ -41,6 +25,7 @@ void LoadMeter::update(HostId host, const Heartbeat& heartbeat, WallTime now) {
     return;
   }
   last_[host] = {now, heartbeat};
+  speeds_.update(host, workers, now);
   for (const GuestId guest : heartbeat.seen_running) {
     ++sightings_.at(guest);
   }
@@ -54,11 +39,10 @@ std::optional<LoadMeter::Reading> LoadMeter::take_reading() {
   std::optional<Reading> reading;
   if (has_every_clock_moved()) {
     reading = {{std::vector<double>(sightings_.size())}, in_seconds(kForever)};
+    read_speeds(*reading);
     for (const auto& [host, sample] : first_) {
-      read_speed(host, *reading);
       read_loads(host, *reading);
     }
-    reading->measured.speed = speed_;
     read_hindrances(*reading);
     const auto& [host, sample] = *last_.begin();
     if (const auto& cores = sample.heartbeat.cores; cores && last_.size() == 1) {
@@ -74,6 +58,10 @@ void LoadMeter::start_reading() {
   std::ranges::fill(sightings_, 0);
   hindrances_.clear();
   looks_.clear();
+}
+
+bool LoadMeter::is_under_way() const {
+  return std::ranges::all_of(workers_, [this](const auto& worker) { return last_.contains(worker.host); });
 }
 
 uint64_t LoadMeter::most_bytes() const {
@@ -95,16 +83,24 @@ bool LoadMeter::has_every_clock_moved() const {
   return moved == workers_.size() && moved > 0;
 }
 
-void LoadMeter::read_speed(HostId host, Reading& reading) {
-  const WorkerUsage& before = first_.at(host).heartbeat.usage;
-  const WorkerUsage& after = last_.at(host).heartbeat.usage;
-  const double wall = in_seconds(last_.at(host).at - first_.at(host).at);
-  double& share = share_of_a_core_.try_emplace(host, 1).first->second;
-  share = speed_between(before, after, wall, share);
-  double& speed = speed_[host] = share;
-  if (const double absence = in_seconds(after.absent - before.absent) / wall; absence > 1 - kUndisturbed) {
-    speed = std::min(speed, 1 - (reading.absence[host] = std::min(absence, kMostAbsence)));
+void LoadMeter::read_speeds(Reading& reading) {
+  std::map<HostId, HostSpeeds::Evidence> evidence;
+  WallTime now;
+  for (const auto& [host, first] : first_) {
+    const Sample& last = last_.at(host);
+    evidence[host] = {in_seconds(last.at - first.at), first.heartbeat.usage, last.heartbeat.usage};
+    now = std::max(now, last.at);
   }
+  for (const engine::WorkerSummary& worker : workers_) {
+    for (const GuestId guest : worker.guests) {
+      if (sightings_[guest] > 0 && !groups_.empty()) {
+        evidence.at(worker.host).sightings[groups_[guest]] += sightings_[guest];
+      }
+    }
+  }
+  speeds_.judge(evidence, now);
+  reading.measured.speed = speeds_.speeds();
+  reading.absence = speeds_.absences();
 }
 
 void LoadMeter::read_hindrances(Reading& reading) const {
@@ -157,8 +153,8 @@ void LoadMeter::read_loads(HostId host, Reading& reading) const {
   }
   // Either figure can only be too low. Busy time leaves out a woken worker's wait for its core, and CPU time leaves out
   // the guests that have processes of their own.
-  const double cpu_in_a_busy_second = all_busy > 0 ? computing / all_busy : 0;
-  const double work_in_a_busy_second = std::max(speed_.at(host), cpu_in_a_busy_second);
+  const double cpu_in_a_busy_second = all_busy > 0 ? computing * speeds_.worth_of_cpu(host) / all_busy : 0;
+  const double work_in_a_busy_second = std::max(reading.measured.speed.at(host), cpu_in_a_busy_second);
   for (size_t index = 0; index < before.progress.workers.size(); ++index) {
     const double simulated = change_in(index, &engine::WorkerProgress::clock);
     const double seen = work_seen(before.progress.workers[index], after.progress.workers[index], wall) *

@@ -4,14 +4,15 @@
 #include <optional>
 #include <vector>
 
+#include "cluster/coordinator/host_speeds.h"
 #include "cluster/protocol/messages.h"
 
 namespace simclock::cluster {
 
 // What a stretch of the run showed, for the planner.
 struct Measurements {
-  std::vector<double> guest_load;  // Core-seconds for each simulated second, on an undisturbed core.
-  std::map<HostId, double> speed;  // The share of a core that a host's worker got when it wanted one. 1 if absent.
+  std::vector<double> guest_load;          // Core-seconds for each simulated second, on an undisturbed core.
+  std::map<HostId, double> speed;          // See HostSpeeds. 1 if absent.
   std::map<HostId, uint32_t> quiet_cores;  // That no stranger uses, of a host that has all the guests.
   bool wants_one_core = false;             // Keeping step has cost more than sharing the work has gained.
 };
@@ -30,14 +31,20 @@ class LoadMeter {
     double checkpointing = 0;
   };
 
+  // By guest, a number that those of one group share. Without them, hosts are not compared with each other.
+  explicit LoadMeter(std::vector<uint32_t> groups) : groups_(std::move(groups)) {}
+
   void begin_epoch(const engine::Plan& plan);
   void update(HostId host, const Heartbeat& heartbeat, WallTime now);
 
   // Of the time since the last call. Nothing unless every worker's clock has moved in it.
   std::optional<Reading> take_reading();
+  // Whether every host's workers have begun to run.
+  [[nodiscard]] bool is_under_way() const;
   // The memory of the fullest host's workers.
   [[nodiscard]] uint64_t most_bytes() const;
   [[nodiscard]] bool is_split_on_one_host() const { return is_split_on_one_host_; }
+  HostSpeeds& speeds() { return speeds_; }
 
  private:
   struct Sample {
@@ -47,7 +54,7 @@ class LoadMeter {
 
   void start_reading();
   [[nodiscard]] bool has_every_clock_moved() const;
-  void read_speed(HostId host, Reading& reading);
+  void read_speeds(Reading& reading);
   void read_hindrances(Reading& reading) const;
   [[nodiscard]] double work_seen(const engine::WorkerProgress& before, const engine::WorkerProgress& after,
                                  double wall) const;
@@ -63,8 +70,8 @@ class LoadMeter {
   std::map<HostId, uint32_t> looks_;
   double hop_seconds_ = 0;
   bool is_split_on_one_host_ = false;
-  std::map<HostId, double> share_of_a_core_;  // Its speed but for absences, which even an idle host shows afresh.
-  std::map<HostId, double> speed_;            // A host that has no guests now keeps the speed that it last showed.
+  std::vector<uint32_t> groups_;
+  HostSpeeds speeds_;
 };
 
 }  // namespace simclock::cluster

@@ -92,10 +92,21 @@ struct BookedByOthers {
   SIMCLOCK_FIELDS(all, earlier)
 };
 
+// Answered with SpeedTrial.
+struct SpeedCall {
+  SIMCLOCK_NO_FIELDS
+};
+
+struct SpeedTrial {
+  double share_of_a_core = 1;
+  SIMCLOCK_FIELDS(share_of_a_core)
+};
+
 struct Greeting {
   uint32_t wire_version = kWireVersion;
   std::string run;
-  std::variant<Inquiry, PeerCall, FileCall, BookingCall, CopyCheck, CaretakerCall, HostRequest, Ballot, FolderCall>
+  std::variant<Inquiry, PeerCall, FileCall, BookingCall, CopyCheck, CaretakerCall, HostRequest, Ballot, FolderCall,
+               SpeedCall>
       purpose;
   Duration patience = 5s;  // The caller gives up on an agent that sends nothing for this long.
   bool asks_who = false;   // The first answer is then JoinedAs.

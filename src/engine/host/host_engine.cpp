@@ -232,6 +232,7 @@ HostProgress HostEngine::progress() const {
         .crept_for = desk.crept_for.load(),
         .host_delays = desk.host_delays.load(),
         .task = waiting_for == worker ? Task::kCoordinator : process.task(),
+        .computed = Duration(desk.computed_ns.load()),
     });
   }
   return progress;

@@ -48,6 +48,7 @@ struct Desk {
   std::atomic<GuestId> creeping{kNoGuest};
   std::atomic<Duration> crept_for{0ns};
   std::atomic<uint64_t> host_delays{0};
+  std::atomic<uint64_t> computed_ns{0};
 
   // Only its owner writes a desk's counters, so they need no locked instruction.
   static void add_to(std::atomic<uint64_t>& counter, uint64_t amount) {

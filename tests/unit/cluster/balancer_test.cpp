@@ -14,7 +14,7 @@ class BalancerTest : public testing::Test {
     for (HostId host = 0; host < 4; ++host) {
       plan.workers.push_back({host, {3 * host, 3 * host + 1, 3 * host + 2}});
     }
-    balancer.begin_epoch(plan);
+    balancer.begin_epoch(plan, now);
   }
 
   // Each guest needs a third of a core, and host 0 gets `share` of its own. Returns whether guests were moved.
@@ -96,6 +96,14 @@ TEST_F(BalancerTest, WaitsLongerWhenThereIsMoreToMove) {
   EXPECT_TRUE(run(30s, 0.2));
 }
 
+TEST_F(BalancerTest, CountsThatVmsWouldRunAgainFromTheirBoot) {
+  balancer = Balancer({.are_vms = std::vector(12, true)});
+  balancer.begin_epoch(plan, now);
+  EXPECT_FALSE(run(60s, 1));
+  EXPECT_FALSE(run(60s, 0.2));
+  EXPECT_TRUE(run(120s, 0.2));
+}
+
 TEST_F(BalancerTest, StaysIfTheRunEndsBeforeAMoveWouldPay) {
   left = 500ms;
   EXPECT_FALSE(run(30s, 0.2));
@@ -106,7 +114,7 @@ TEST_F(BalancerTest, StaysIfTheRunEndsBeforeAMoveWouldPay) {
 TEST_F(BalancerTest, TakesBackAMoveThatDidHarm) {
   EXPECT_TRUE(run(20s, 0.2));
   measured.reset();
-  balancer.begin_epoch(plan);
+  balancer.begin_epoch(plan, now);
   EXPECT_TRUE(run(30s, 0.1));
   EXPECT_TRUE(measured.value_or(Measurements{{1}}).guest_load.empty());
 }
@@ -119,7 +127,7 @@ TEST_F(BalancerTest, StaysIfNoPlanIsBetter) {
 // Two hosts of one worker. The first has two guests that fill its core, and the second has one that does nothing.
 class IdleHostTest : public testing::Test {
  protected:
-  IdleHostTest() { balancer.begin_epoch(lopsided); }
+  IdleHostTest() { balancer.begin_epoch(lopsided, now); }
 
   // For the share `held_up` of the time, the idle worker neither computes nor waits for the other.
   bool moves_within(Duration span, double held_up, const engine::Plan& alternative) {
@@ -177,7 +185,7 @@ TEST_F(IdleHostTest, MovesAlthoughEveryFifthReadingShowsNoGain) {
 // Two hosts of one worker with two guests. At any time the guests of one host fill its core, and the others are idle.
 bool moves_if_the_busy_host_changes_every(Duration spell) {
   Balancer balancer;
-  balancer.begin_epoch({.workers = {{0, {0, 1}}, {1, {2, 3}}}});
+  balancer.begin_epoch({.workers = {{0, {0, 1}}, {1, {2, 3}}}}, {});
   const engine::Plan first_parted{.workers = {{0, {0}}, {1, {1, 2, 3}}}, .predicted_slowdown = 0.5};
   const engine::Plan second_parted{.workers = {{0, {0, 1, 2}}, {1, {3}}}, .predicted_slowdown = 0.5};
   const auto part_the_busier_pair = [&](const Measurements& so) {
@@ -205,6 +213,24 @@ TEST(LumpyLoad, IsNoReasonToMove) {
   EXPECT_TRUE(moves_if_the_busy_host_changes_every(20s));
 }
 
+// Four hosts whose guests do next to nothing, and which spend their time waiting for each other's messages.
+TEST(IdleGuests, AreGatheredOnOneHost) {
+  Balancer balancer;
+  balancer.begin_epoch({.workers = {{0, {0}}, {1, {1}}, {2, {2}}, {3, {3}}}}, {});
+  const auto gather = [](const Measurements&) {
+    return engine::Plan{.workers = {{0, {0, 1, 2, 3}}}, .predicted_slowdown = 0.04};
+  };
+  bool has_moved = false;
+  for (Duration since = 100ms; since < 10s && !has_moved; since += 100ms) {
+    for (HostId host = 0; host < 4; ++host) {
+      const engine::WorkerProgress worker{.worker = host, .clock = kStart + since, .waited = since * 99 / 100};
+      balancer.update(host, {{{worker}}}, WallTime(since));
+    }
+    has_moved = balancer.review(WallTime(since), gather).has_value();
+  }
+  EXPECT_TRUE(has_moved);
+}
+
 // One host of four workers that never seem to wait, with a guest each. The run goes at real time.
 class WidthTest : public testing::Test {
  protected:
@@ -215,7 +241,7 @@ class WidthTest : public testing::Test {
       heartbeat.progress.workers.push_back({.worker = worker});
     }
     wide = plan;
-    balancer.begin_epoch(plan);
+    balancer.begin_epoch(plan, now);
   }
 
   // Each guest is seen running at `sightings` of every 20 looks.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <numeric>
+#include <utility>
 
 #include "base/random.h"
 #include "cluster/coordinator/balancer.h"
@@ -31,18 +32,26 @@ scenario::Scenario sites_around_a_hub(uint32_t sites) {
 class ModelCluster {
  public:
   explicit ModelCluster(uint32_t sites)
-      : load(size_t{sites} * kGuestsInASite, 0.025), scenario_(sites_around_a_hub(sites)), planner_(scenario_) {
+      : load(size_t{sites} * kGuestsInASite, 0.025),
+        scenario_(sites_around_a_hub(sites)),
+        planner_(scenario_),
+        balancer_({.groups = std::vector<uint32_t>(load.size())}) {
     begin_epoch({});
   }
 
   void run(Duration span) {
     for (const WallTime end = now_ + span; now_ < end; now_ += kStep) {
       const Duration simulated = scaled(kStep, 1 / slowdown());
+      reached += simulated;
       for (const engine::WorkerSummary& worker : plan_.workers) {
         report(worker, simulated);
       }
+      for (const HostId host : balancer_.speeds().hosts_to_try()) {
+        balancer_.speeds().note_trial(host, is_hidden ? 1 : speed[host]);
+      }
       if (const auto measured = balancer_.review(now_, [this](const Measurements& so) { return plan_by(so); })) {
         ++moves;
+        now_ += time_to_move;
         begin_epoch(*measured);
       }
     }
@@ -66,7 +75,10 @@ class ModelCluster {
 
   std::vector<double> load;  // By guest.
   std::vector<double> speed = std::vector<double>(kHosts, 1);
+  bool is_hidden = false;  // Slow hosts' threads have their cores, and only get less done.
+  Duration time_to_move = 500ms;
   int moves = 0;
+  Duration reached{};
 
  private:
   static constexpr Duration kStep = 100ms;
@@ -89,7 +101,7 @@ class ModelCluster {
 
   void begin_epoch(const Measurements& measured) {
     plan_ = plan_by(measured);
-    balancer_.begin_epoch(plan_);
+    balancer_.begin_epoch(plan_, now_);
     heartbeats_.clear();
   }
 
@@ -100,8 +112,9 @@ class ModelCluster {
     const Duration busy = scaled(running, 1 / speed[worker.host]);
     heartbeat.progress.workers[0].clock += simulated;
     heartbeat.progress.workers[0].waited += kStep - busy;
-    heartbeat.usage.running += running;
-    heartbeat.usage.queued += busy - running;
+    heartbeat.progress.workers[0].computed += running;
+    heartbeat.usage.running += is_hidden ? busy : running;
+    heartbeat.usage.queued += is_hidden ? 0s : busy - running;
     heartbeat.seen_running.clear();
     for (const GuestId guest : worker.guests) {
       for (int look = 0; look < kLooksInAStep; ++look) {
@@ -135,6 +148,75 @@ TEST(Stragglers, GuestsLeaveAHostThatIsFiveTimesSlower) {
   cluster.run(20s);
   EXPECT_EQ(cluster.moves, 1);
   EXPECT_TRUE(cluster.keeps_sites_whole());
+}
+
+TEST(Stragglers, AHostThatOnlyGetsLessDoneIsBlamedAndNotItsGuests) {
+  ModelCluster cluster(40);
+  const double before = cluster.slowdown();
+  cluster.is_hidden = true;
+  cluster.speed[3] = 0.3;
+  cluster.run(12s);
+  EXPECT_LT(cluster.slowdown(), 1.3 * before);
+  EXPECT_EQ(cluster.moves, 1);
+}
+
+TEST(Stragglers, ASlowStartDoesNotHideASlowHostAfterwards) {
+  ModelCluster cluster(40);
+  const double before = cluster.slowdown();
+  const double usual = cluster.load[0];
+  std::ranges::fill(cluster.load, 100 * usual);
+  cluster.run(5s);
+  std::ranges::fill(cluster.load, usual);
+  cluster.speed[3] = 0.2;
+  cluster.run(9s);
+  EXPECT_LT(cluster.slowdown(), 1.3 * before);
+}
+
+TEST(Stragglers, AHostThatHasRecoveredGetsGuestsAgain) {
+  for (const bool is_hidden : {false, true}) {
+    ModelCluster cluster(40);
+    const double before = cluster.slowdown();
+    cluster.is_hidden = is_hidden;
+    cluster.speed[3] = 0.02;
+    cluster.run(15s);
+    ASSERT_TRUE(cluster.guests_of(3).empty());
+    cluster.speed[3] = 1;
+    cluster.run(is_hidden ? 45s : 10s);
+    EXPECT_NEAR(cluster.slowdown(), before, 1e-6);
+  }
+}
+
+TEST(Stragglers, AHostThatStaysSlowIsTriedEverLessOften) {
+  ModelCluster cluster(40);
+  cluster.is_hidden = true;
+  cluster.speed[3] = 0.02;
+  cluster.run(1000s);
+  EXPECT_LE(cluster.moves, 11);
+}
+
+TEST(Stragglers, TheTwentiethSlowHostCostsNoMoreThanTheSecond) {
+  ModelCluster cluster(40);
+  std::vector<Duration> reached;
+  for (HostId turn = 0; turn < 20; ++turn) {
+    std::ranges::fill(cluster.speed, 1);
+    cluster.speed[turn % kHosts] = 0.2;
+    cluster.run(20s);
+    reached.push_back(std::exchange(cluster.reached, 0s));
+  }
+  EXPECT_GT(reached.back(), reached[1] * 0.9);
+}
+
+TEST(Stragglers, MovesThatHaveProvedDearAreMadeLater) {
+  ModelCluster cluster(40);
+  cluster.time_to_move = 30s;
+  cluster.speed[3] = 0.2;
+  cluster.run(45s);
+  ASSERT_EQ(cluster.moves, 1);
+  cluster.speed[5] = 0.2;
+  cluster.run(25s);
+  EXPECT_EQ(cluster.moves, 1);
+  cluster.run(25s);
+  EXPECT_EQ(cluster.moves, 2);
 }
 
 TEST(Stragglers, SixtyGuestsStayTogetherIfOnlyAShortLinkCouldBeCut) {
