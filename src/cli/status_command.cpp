@@ -61,7 +61,7 @@ void print_cost_of_round_trips(const cluster::WallTimeUse& use) {
   constexpr double kMostThatIsMeasurable = 0.99;
   const auto waiting = use.by_cause.find(cluster::cause_name(Task::kOtherHosts));
   if (waiting != use.by_cause.end() && waiting->second > kWorthSaying * use.total()) {
-    fmt::print("The round trips between hosts make it {:.1f} times as slow as their work alone would.\n",
+    fmt::print("The round trips between hosts make it about {:.1f} times as slow as their work alone would.\n",
                1 / (1 - std::min(waiting->second / use.total(), kMostThatIsMeasurable)));
   }
 }

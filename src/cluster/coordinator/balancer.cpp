@@ -82,6 +82,7 @@ void Balancer::begin_epoch(const engine::Plan& plan, WallTime now) {
   cost_.begin_epoch(now, std::ranges::count(are_vms_, true) > 0);
   meter_.begin_epoch(plan);
   workers_ = plan.workers;
+  shares_memory_ = plan.shares_memory;
   is_tight_ = engine::cost::is_tight(plan.lookahead_between_workers);
   seconds_lost_ = seconds_lost_to_width_ = 0;
   has_asked_ = false;
@@ -95,12 +96,11 @@ double Balancer::gain_from(const Sketch& sketch, const LoadMeter::Reading& readi
     return 0;
   }
   const double bottleneck = bottleneck_of(workers_, reading);
-  const double next_bottleneck = bottleneck_of(plan.workers, reading);
-  // Gathering guests relieves no worker, but ends the waits that have been measured.
-  if (2 * count_hosts(plan.workers) <= count_hosts(workers_)) {
-    return reading.slowdown * (1 - reading.checkpointing - kDoubt) - std::max(next_bottleneck, plan.predicted_slowdown);
+  const double relief = bottleneck - bottleneck_of(plan.workers, reading);
+  // Gathering guests seldom relieves a worker, but ends the waits for other hosts' messages.
+  if (!shares_memory_ && 2 * count_hosts(plan.workers) <= count_hosts(workers_)) {
+    return std::min(relief + reading.between_hosts * reading.slowdown, reading.slowdown - plan.predicted_slowdown);
   }
-  const double relief = bottleneck - next_bottleneck;
   // Where the bottleneck is most of the slowdown, the waits that it causes go with it.
   const double waits_too = bottleneck > reading.slowdown / 2 ? std::max(reading.slowdown / bottleneck, 1.0) : 1;
   double present = reading.slowdown;

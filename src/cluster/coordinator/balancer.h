@@ -65,6 +65,7 @@ class Balancer {
   WallTime reviewed_at_;
   double seconds_lost_ = 0;
   double seconds_lost_to_width_ = 0;
+  bool shares_memory_ = false;
   bool is_tight_ = false;
   bool has_asked_ = false;
   uint32_t readings_ = 0;

@@ -31,6 +31,7 @@ void LoadMeter::update(HostId host, const Heartbeat& heartbeat, WallTime now) {
   }
   for (const Hindrance& hindrance : heartbeat.hindrances) {
     ++hindrances_[hindrance.task];
+    waits_[host] += hindrance.task == Task::kOtherHosts ? 1 : 0;
   }
   looks_[host] += heartbeat.hindrances.size();
 }
@@ -58,6 +59,7 @@ void LoadMeter::start_reading() {
   std::ranges::fill(sightings_, 0);
   hindrances_.clear();
   looks_.clear();
+  waits_.clear();
 }
 
 bool LoadMeter::is_under_way() const {
@@ -107,6 +109,10 @@ void LoadMeter::read_hindrances(Reading& reading) const {
   double all_looks = 0;
   for (const auto& [host, looks] : looks_) {
     all_looks += looks;
+  }
+  reading.between_hosts = waits_.empty() ? 0 : 1;
+  for (const auto& [host, waits] : waits_) {
+    reading.between_hosts = std::min(reading.between_hosts, static_cast<double>(waits) / looks_.at(host));
   }
   // One host's checkpoint holds up all the others, however many they are.
   const double own_looks =

@@ -29,6 +29,7 @@ class LoadMeter {
     double outside_workers = 0;
     double translating = 0;
     double checkpointing = 0;
+    double between_hosts = 0;  // What even the busiest host waited for the others.
   };
 
   // By guest, a number that those of one group share. Without them, hosts are not compared with each other.
@@ -68,6 +69,7 @@ class LoadMeter {
   std::vector<uint32_t> sightings_;      // By guest, since `first_`.
   std::map<Task, uint32_t> hindrances_;  // Likewise.
   std::map<HostId, uint32_t> looks_;
+  std::map<HostId, uint32_t> waits_;  // The looks at which it waited for another.
   double hop_seconds_ = 0;
   bool is_split_on_one_host_ = false;
   std::vector<uint32_t> groups_;

@@ -213,10 +213,10 @@ TEST(LumpyLoad, IsNoReasonToMove) {
   EXPECT_TRUE(moves_if_the_busy_host_changes_every(20s));
 }
 
-// Four hosts whose guests do next to nothing, and which spend their time waiting for each other's messages.
-TEST(IdleGuests, AreGatheredOnOneHost) {
+// Four hosts whose guests do next to nothing, and whose clocks wait for `task`.
+bool gathers_guests(Task task, bool shares_memory) {
   Balancer balancer;
-  balancer.begin_epoch({.workers = {{0, {0}}, {1, {1}}, {2, {2}}, {3, {3}}}}, {});
+  balancer.begin_epoch({.workers = {{0, {0}}, {1, {1}}, {2, {2}}, {3, {3}}}, .shares_memory = shares_memory}, {});
   const auto gather = [](const Measurements&) {
     return engine::Plan{.workers = {{0, {0, 1, 2, 3}}}, .predicted_slowdown = 0.04};
   };
@@ -224,11 +224,17 @@ TEST(IdleGuests, AreGatheredOnOneHost) {
   for (Duration since = 100ms; since < 10s && !has_moved; since += 100ms) {
     for (HostId host = 0; host < 4; ++host) {
       const engine::WorkerProgress worker{.worker = host, .clock = kStart + since, .waited = since * 99 / 100};
-      balancer.update(host, {{{worker}}}, WallTime(since));
+      balancer.update(host, {.progress = {{worker}}, .hindrances = {{task}}}, WallTime(since));
     }
     has_moved = balancer.review(WallTime(since), gather).has_value();
   }
-  EXPECT_TRUE(has_moved);
+  return has_moved;
+}
+
+TEST(IdleGuests, AreGatheredOnOneHostIfTheyWaitForMessages) {
+  EXPECT_TRUE(gathers_guests(Task::kOtherHosts, false));
+  EXPECT_FALSE(gathers_guests(Task::kOtherHosts, true));
+  EXPECT_FALSE(gathers_guests(Task::kCoordinator, false));
 }
 
 // One host of four workers that never seem to wait, with a guest each. The run goes at real time.
