@@ -18,20 +18,25 @@ class Walk {
   Walk(const RunLog& log, const Slices& slices) : log_(log), slices_(slices), clock_(log.until) {
     path_.by_slice.resize(slices.count());
     for (uint32_t worker = 0; worker < log.workers.size(); ++worker) {
-      workers_of_[log.workers[worker].host].push_back(worker);
+      workers_of_[memory_of(worker)].push_back(worker);
     }
   }
 
   CriticalPath follow() && {
     const std::vector<Span>& spans = log_.workers.front().spans;
     now_ = {std::ranges::lower_bound(spans, log_.until, {}, &Span::clock)->began};
-    host_ = log_.workers.front().host;
+    host_ = memory_of(0);
     while (now_.message != nullptr ? follow_message() : follow_worker()) {
     }
     return std::move(path_);
   }
 
  private:
+  // Hosts that send no messages share one memory, and so count as one.
+  [[nodiscard]] uint32_t memory_of(uint32_t worker) const {
+    return log_.workers[log_.messages.empty() ? 0 : worker].host;
+  }
+
   // Of those that began before `at`.
   [[nodiscard]] const Span* last_span(uint32_t worker, WallTime at) const {
     const std::vector<Span>& spans = log_.workers[worker].spans;
@@ -82,7 +87,7 @@ class Walk {
 
   void charge(Cause cause, Duration time) {
     path_.by_slice[slices_.of(clock_)][static_cast<size_t>(cause)] += time;
-    path_.by_host[host_][static_cast<size_t>(cause)] += time;
+    path_.by_host[log_.messages.empty() ? log_.workers[now_.worker].host : host_][static_cast<size_t>(cause)] += time;
   }
 
   bool go_back(Cause cause, const Moment& to) {
@@ -101,7 +106,7 @@ class Walk {
     }
     clock_ = span->clock;
     if (span->cause == Cause::kWaiting) {
-      const uint32_t awaited_host = log_.workers[span->subject].host;
+      const uint32_t awaited_host = memory_of(span->subject);
       const Moment awaited = awaited_host == host_ ? last_work(span->subject) : last_heard(awaited_host);
       // A skip, or a clock that came through the tree, may be anybody's doing.
       if (const Moment cause = awaited.at > span->began ? awaited : last_of_all(); cause.at > span->began) {

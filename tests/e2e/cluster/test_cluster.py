@@ -227,7 +227,8 @@ def alter_file(rig, host, file, addition=b"patched"):
 
 def test_a_cluster_runs_one_experiment_after_another(make_rig, simclock):
     rig = make_rig(2)
-    assert "of 2 hosts" in rig.command("check", simclock.scenario_file(GREETERS), simclock.folder).wait().said
+    checked = rig.command("check", simclock.scenario_file(GREETERS), simclock.folder).wait().said
+    assert "of 2 hosts" in checked and " between hosts, which " in checked and "wall time   about " in checked
     runs = [rig.start(GREETERS, placement=placement).wait() for placement in ("spread", "auto")]
     assert runs[0].digest == runs[1].digest == simclock.run(GREETERS).digest
     assert [host["guests"] for host in runs[1].hosts] == [5, 0]

@@ -1,11 +1,13 @@
 """`status` and usage.json say where the wall time went."""
 
 import json
+import re
 import signal
+import subprocess
 
 import pytest
 
-from support.harness import wait_for
+from support.harness import SIMCLOCK, wait_for
 
 ONE_HOG = {
     "duration": "2s",
@@ -51,6 +53,21 @@ def test_progress_says_what_each_hosts_workers_and_cores_did(simclock):
     assert total("host1", "cores", "busy") > total("host1", "cores", "agent") > 0
 
 
+@pytest.mark.parametrize("hosts", [2, 5])
+def test_a_log_of_steps_changes_nothing_and_its_critical_path_is_the_hogs(simclock, monkeypatch, tmp_path, hosts):
+    short = {"duration": "200ms", "set": ["guests.hog.host=1", "guests.sleeper.count=4"], "hosts": hosts, "cores": 1}
+    plain = simclock.run(ONE_HOG, **short)
+    (steps := tmp_path / "steps").mkdir()
+    monkeypatch.setenv("SIMCLOCK_STEPS", str(steps))
+    run = simclock.run(ONE_HOG, **short)
+    assert run.digest == plain.digest
+    said = subprocess.check_output([SIMCLOCK.with_name("replay-steps"), steps], text=True)
+    measured, replayed = (float(re.search(rf"{row}\s+([0-9.]+)", said)[1]) for row in ("on the path", "between hosts"))
+    assert 0 < replayed <= measured + 0.01 <= run.summary["wall_seconds"]
+    heads, guests = (line.split() for line in said.split("The critical path, in seconds")[1].splitlines()[:2])
+    assert max(zip(map(float, guests[2:]), heads[1:]))[1] == "host1"
+
+
 def test_a_forked_childs_code_counts_as_the_programs(simclock):
     run = simclock.run(ONE_HOG, set="guests.hog.run=[perl, -e, 'wait if fork; $n++ while 1']")
     by_cause = wall_time(run)["by_cause"]
@@ -63,6 +80,7 @@ def test_the_account_is_live_and_goes_on_through_a_resume(simclock):
         wait_for(
             lambda: any("hog" in line.get("wall_time", {}).get("by_guest", {}) for line in run.progress), "an account"
         )
+        assert "the rest of its duration takes " in simclock("status", run.dir).stdout
         run.process.send_signal(signal.SIGKILL)
         run.process.wait()
     assert "hog " in simclock("status", run.dir).stdout
