@@ -87,7 +87,8 @@ Verdict RoomPolicy::failure_for(const EpochDriver& driver, const Shortage& short
   const bool is_over_limit =
       stock != nullptr && policy_.limits.disk_bytes > 0 && bytes_of_run(*stock) > policy_.limits.disk_bytes;
   const std::optional<std::string> records = stock != nullptr ? blame_on_records(*stock) : std::nullopt;
-  const std::string reason = !records ? shortage.reason : is_over_limit ? shortage.reason + "; " + *records : *records;
+  const bool is_true_too = is_over_limit || shortage.of == Shortage::Of::kCopies;
+  const std::string reason = !records ? shortage.reason : is_true_too ? shortage.reason + "; " + *records : *records;
   Verdict verdict{
       Verdict::Kind::kFailed,
       fmt::format("the run does not fit on {} host{} ({}){}; once there is room, `simclock resume` can go on", members,
