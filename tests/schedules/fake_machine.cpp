@@ -12,7 +12,10 @@ namespace simclock::cluster {
 std::optional<std::string> find_defect() { return std::nullopt; }
 std::optional<std::string> find_defect_for_vms() { return std::nullopt; }
 std::filesystem::path worker_program() { return "/simclock-worker"; }
-uint64_t identify_folder(const std::filesystem::path&) { return 1 + schedules::world().machine().number; }
+uint64_t identify_folder(const std::filesystem::path&) {
+  const schedules::Machine& machine = schedules::world().machine();
+  return 1 + machine.number + (machine.copies_made << 32);
+}
 std::filesystem::path kept_worker_program() { return worker_program(); }
 uint64_t build_id() { return 1; }
 Duration time_cores() { return 30ms; }

@@ -45,13 +45,18 @@ void Storm::carry_to_other_rack() {
   add_host(host);
 }
 
-// An empty machine gets its address, and nobody tells the run.
+// Another machine gets its address, empty or with a copy of its data folder, and nobody tells the run.
 void Storm::replace_in_other_rack() {
   const HostId host = pick_host();
   if (!may_change_racks(host) || !switch_off_until_left_out(host) || !may_harm(host)) {
     return;
   }
-  schedule_.wipe(host);
+  if (random_.chance(0.6)) {
+    schedule_.wipe(host);
+  } else {
+    ++hosts_[host]->copies_made;
+    chronicle_.may_displace_hosts = true;
+  }
   // To restore one on the new machine would move the old disk without a word.
   std::erase_if(snapshots_, [&](const auto& each) { return each.second.host == host; });
   put_in_rack(host, fmt::format("r{}", random_.below(3)));

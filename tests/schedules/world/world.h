@@ -17,6 +17,7 @@ struct Machine {
   Disk memory;  // Has /proc, /sys and /dev.
   uint32_t cores = 2;
   uint64_t kind_of_cpu = 1;
+  uint64_t copies_made = 0;  // How often its data folder has been replaced by a copy of itself.
   bool is_on = true;
   WallTime frozen_until;  // Even its kernel is silent.
 };
