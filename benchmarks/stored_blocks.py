@@ -79,12 +79,17 @@ def main() -> None:
     parser.add_argument("--cores", default="4")
     arguments, options = parser.parse_known_args()
     with tempfile.TemporaryDirectory(dir=".") as folder:
-        subprocess.run(["gcc", "-O2", ROOT / "tests/e2e/programs/files/churner.c", "-o", f"{folder}/churner"], check=True)
+        subprocess.run(
+            ["gcc", "-O2", ROOT / "tests/e2e/programs/files/churner.c", "-o", f"{folder}/churner"], check=True
+        )
         scenario = Path(folder, "scenario.json")
         for name in (name for name in CASES if any(part in name for part in arguments.only)):
             scenario.write_text(json.dumps({"duration": "1h", "guests": {"g": CASES[name]}}))
             for simclock in arguments.simclock * arguments.repeats:
-                print(f"{name} | {simclock} | {measure(simclock, scenario, ['--cores', arguments.cores, *options])}", flush=True)
+                print(
+                    f"{name} | {simclock} | {measure(simclock, scenario, ['--cores', arguments.cores, *options])}",
+                    flush=True,
+                )
 
 
 if __name__ == "__main__":

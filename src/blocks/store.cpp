@@ -80,7 +80,7 @@ std::optional<BlockId> Store::put(const uint8_t* block, GuestId owner) const {
 }
 
 BlockId Store::add(Index& index, const uint8_t* block, GuestId owner) const {
-  const PackNumber number = tables_->open_packs[writer_];
+  const PackNumber number = tables_->writers[writer_].open_pack;
   Pack& pack = tables_->packs[number];
   const Locked locked(*tables_, pack.lock);
   if (pack.state != Pack::State::kOpen || pack.writer != writer_) {
@@ -105,7 +105,8 @@ BlockId Store::add(Index& index, const uint8_t* block, GuestId owner) const {
 
 bool Store::open_a_pack() const {
   Header& header = tables_->header;
-  if (tables_->packs[tables_->open_packs[writer_]].state == Pack::State::kSealed) {
+  Writer& writer = tables_->writers[writer_];
+  if (tables_->packs[writer.open_pack].state == Pack::State::kSealed) {
     tables_->ring();
   }
   uint32_t buffer = 0;
@@ -114,8 +115,12 @@ bool Store::open_a_pack() const {
   } else {
     return false;
   }
-  Pack& pack = tables_->packs[tables_->open_packs[writer_] = tables_->make_pack(writer_)];
-  pack.most_slots = tables_->slots_in_a_full_pack();
+  // Where blocks are rewritten, a larger pack lets more of them die before they reach the disk.
+  const bool is_rewriting = writer.late_deaths.exchange(0) > writer.most_slots / 2;
+  writer.most_slots = std::clamp(is_rewriting ? 2 * writer.most_slots : writer.most_slots - writer.most_slots / 8,
+                                 tables_->slots_in_a_full_pack(), kMostSlots);
+  Pack& pack = tables_->packs[writer.open_pack = tables_->make_pack(writer_)];
+  pack.most_slots = writer.most_slots;
   pack.buffer = buffer;
   pack.state = Pack::State::kOpen;
   return true;
@@ -154,6 +159,7 @@ bool Store::leave(Place place) const {
     tables_->slots[place] = {kZeros, std::exchange(pack.free_slot, slot_of(place) + 1)};
     return false;
   }
+  ++tables_->writers[pack.writer].late_deaths;
   return live == 0 || live == pack.written / 2;
 }
 

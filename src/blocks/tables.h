@@ -72,6 +72,12 @@ struct alignas(64) Pack {
   PackSummary summary;  // The checksum is 0 until someone needs it, if the pack came from a checkpoint.
 };
 
+struct alignas(64) Writer {
+  PackNumber open_pack;  // The last that it opened, and how large that may grow.
+  uint32_t most_slots;
+  std::atomic<uint32_t> late_deaths;  // Since then, of its blocks in sealed packs.
+};
+
 struct Header {
   NameKey key;
   std::array<char, PATH_MAX> folder;
@@ -95,7 +101,7 @@ struct Header {
 struct Tables {
   Header header;
   std::array<Shard, kShards> shards;
-  std::array<PackNumber, kMostWriters> open_packs;  // What each writer last opened.
+  std::array<Writer, kMostWriters> writers;
   std::array<std::atomic<uint32_t>, kMostOwners> owned;
   std::array<Pack, kMostPacks> packs;
   std::array<std::array<BlockId, kShards>, 2 * kMostBlocks / kShards> buckets;
