@@ -1,6 +1,5 @@
 #include "blocks/adoption.h"
 
-#include "base/on_exit.h"
 #include "blocks/index.h"
 
 namespace simclock::blocks {
@@ -19,39 +18,12 @@ void Adoption::begin(const PackIds& packs, GuestId owner) {
     if (!adopted_.contains(id)) {
       const std::filesystem::path path = path_of_(id);
       Adopted pack{PackFile(path)};
-      pack.number = enter(id, pack.file, path);
+      pack.number = store_.tables_->enter(id, pack.file, path, store_.writer_);
       pack.blocks.resize(pack.file.table().size());
       adopted_.emplace(id, std::move(pack));
     }
     by_listed_number_[number] = &adopted_.at(id);
   }
-}
-
-// Another worker may need the same pack.
-PackNumber Adoption::enter(PackId id, const PackFile& file, const std::filesystem::path& path) const {
-  Tables& tables = *store_.tables_;
-  const Locked adopting(tables, tables.header.adopting);
-  for (PackNumber number = tables.header.last_pack; number > 0; --number) {
-    if (Pack& pack = tables.packs[number]; pack.id == id) {
-      if (const Locked locked(tables, pack.lock); pack.state != Pack::State::kFree && pack.id == id) {
-        ++pack.pins;
-        return number;
-      }
-    }
-  }
-  const PackNumber number = tables.make_pack(store_.writer_);
-  Pack& pack = tables.packs[number];
-  share_file(path, tables.make_folder_for(pack));
-  uint32_t end = 0;
-  for (const Listed& listed : file.table()) {
-    tables.slots[place_at(number, pack.slots++)] = {kZeros, listed.end, listed.sum};
-    pack.written += std::exchange(end, listed.end) != listed.end ? 1 : 0;
-  }
-  pack.id = id;
-  tables.header.stored_bytes += pack.summary.length = std::filesystem::file_size(path);
-  ++pack.pins;
-  pack.state = Pack::State::kStored;
-  return number;
 }
 
 BlockId Adoption::find_at(Place place) const {

@@ -29,7 +29,6 @@ class Adoption {
     std::vector<BlockId> blocks;  // By slot, as far as they are known. Each is a reference.
   };
 
-  [[nodiscard]] PackNumber enter(PackId id, const PackFile& file, const std::filesystem::path& path) const;
   [[nodiscard]] BlockId find_at(Place place) const;
   // Those in a row at the start of `places`.
   void read_unknown(Adopted& pack, std::span<const Place> places);

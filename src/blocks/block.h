@@ -20,6 +20,10 @@ inline constexpr BlockId kZeros = 0;
 using PackId = uint64_t;
 using PackNumber = uint32_t;
 
+// An id begins with the number of the host that made the pack, and the rest is random.
+inline constexpr unsigned kHostBits = 10;
+constexpr uint32_t host_of(PackId pack) { return pack >> (64 - kHostBits); }
+
 // A pack's number and a slot in it. No pack has the number 0.
 using Place = uint32_t;
 inline constexpr Place kNowhere = 0;

@@ -6,25 +6,19 @@ namespace simclock::blocks {
 namespace {
 
 constexpr uint32_t kSmallPacksInAFullOne = 8;
+constexpr double kMostStoredOnceThinned = 1.1;
+
+double waste_of(const PackUse& pack, double most_stored_for_each_used) {
+  return pack.written - most_stored_for_each_used * pack.live;
+}
 
 // A host that takes over a guest must fetch every pack that has any of it, so writers' blocks stay apart.
-std::vector<PackNumber> choose_wasteful(std::vector<PackUse> packs, const CollectionLimits& limits) {
-  double waste = 0;
-  const auto waste_of = [&](const PackUse& pack) {
-    return pack.written - limits.most_stored_for_each_used * pack.live;
-  };
-  std::ranges::for_each(packs, [&](const PackUse& pack) { waste += waste_of(pack); });
-  if (waste <= limits.full_pack) {
-    return {};
-  }
+std::vector<PackNumber> choose_emptiest(std::vector<PackUse> packs, uint32_t full_pack) {
   std::ranges::sort(packs, {}, [](const PackUse& pack) { return static_cast<double>(pack.live) / pack.written; });
   std::vector<PackNumber> chosen;
   uint32_t moved = 0;
   for (const PackUse& pack : packs) {
-    if (waste_of(pack) <= 0 || moved >= limits.full_pack / 2) {
-      break;
-    }
-    if (pack.writer == packs.front().writer && moved + pack.live <= kMostSlots) {
+    if (moved < full_pack / 2 && pack.writer == packs.front().writer && moved + pack.live <= kMostSlots) {
       chosen.push_back(pack.number);
       moved += pack.live;
     }
@@ -32,10 +26,24 @@ std::vector<PackNumber> choose_wasteful(std::vector<PackUse> packs, const Collec
   return chosen;
 }
 
+// What has been rewritten may soon be so again, so its room is taken back as late as the limit allows. That of a
+// thinned pack is taken at once.
+std::vector<PackNumber> choose_wasteful(std::vector<PackUse> packs, const CollectionLimits& limits) {
+  double waste = 0;
+  std::ranges::for_each(packs, [&](const PackUse& pack) { waste += waste_of(pack, limits.most_stored_for_each_used); });
+  std::erase_if(packs, [&](const PackUse& pack) {
+    return (waste <= limits.full_pack || waste_of(pack, limits.most_stored_for_each_used) <= 0) &&
+           (!pack.is_thinned || pack.is_foreign || waste_of(pack, kMostStoredOnceThinned) <= 0);
+  });
+  return choose_emptiest(std::move(packs), limits.full_pack);
+}
+
 // Each checkpoint seals one for each writer. A pack joins the smaller ones only if they double it, so that no block is
 // moved many times.
 std::vector<PackNumber> choose_small(std::vector<PackUse> packs, const CollectionLimits& limits) {
-  std::erase_if(packs, [&](const PackUse& pack) { return pack.live >= limits.full_pack / kSmallPacksInAFullOne; });
+  std::erase_if(packs, [&](const PackUse& pack) {
+    return pack.is_foreign || pack.live >= limits.full_pack / kSmallPacksInAFullOne;
+  });
   if (packs.size() <= limits.most_small_packs) {
     return {};
   }

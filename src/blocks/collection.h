@@ -11,6 +11,8 @@ struct PackUse {
   uint32_t writer = 0;
   uint32_t written = 0;  // Blocks.
   uint32_t live = 0;
+  bool is_thinned = false;  // Many of its blocks are now found in another host's pack.
+  bool is_foreign = false;  // This host has to keep it anyway, as a copy.
 };
 
 struct CollectionLimits {

@@ -180,7 +180,9 @@ bool Keeper::collect(double most_stored_for_each_used) {
   std::vector<PackUse> uses;
   for (PackNumber number = tables_.header.last_pack; number > 0; --number) {
     if (const Pack& pack = tables_.packs[number]; pack.state == Pack::State::kStored) {
-      if (const PackUse use{number, pack.writer, pack.written, pack.live}; use.live > 0 && use.written > 0) {
+      const PackUse use{number,    pack.writer,     pack.written,
+                        pack.live, pack.is_thinned, pack.writer == Tables::kAnotherHost};
+      if (use.live > 0 && use.written > 0) {
         uses.push_back(use);
       }
     }
@@ -203,7 +205,7 @@ bool Keeper::collect(double most_stored_for_each_used) {
 }
 
 void Keeper::move_blocks_out_of(const std::vector<PackNumber>& packs) {
-  const PackNumber number = tables_.make_pack(tables_.packs[packs.front()].writer);
+  const PackNumber number = tables_.make_pack(tables_.packs[packs.front()].writer % Tables::kAnotherHost);
   Pack& target = tables_.packs[number];
   // If it is not finished it has no blocks, and is removed like any other.
   const OnExit tell([&] { target.state = Pack::State::kStored; });
@@ -268,6 +270,8 @@ void Keeper::unpin(PackNumber number) { tables_.unpin(number); }
 uint32_t Keeper::rings() const { return tables_.header.bell; }
 
 void Keeper::await_ring(uint32_t rings) const { syscall(SYS_futex, &tables_.header.bell, FUTEX_WAIT, rings, nullptr); }
+
+void Keeper::ring() { tables_.ring(); }
 
 void Keeper::abandon() {
   tables_.header.is_abandoned = true;

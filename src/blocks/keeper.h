@@ -35,6 +35,7 @@ class Keeper {
   // Returns once there may be more work than when `rings` was asked.
   [[nodiscard]] uint32_t rings() const;
   void await_ring(uint32_t rings) const;
+  void ring();
   // Once the workers have been killed. From then on, every call that would wait throws instead.
   void abandon();
 

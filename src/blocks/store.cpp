@@ -31,8 +31,8 @@ std::array<CachedBlock, 32> lately_read;
 
 }  // namespace
 
-FileDescriptor Store::create(const std::filesystem::path& scratch, uint32_t writers) {
-  ensure(writers <= kMostWriters, "a host has more workers than its store of blocks can serve");
+FileDescriptor Store::create(const std::filesystem::path& scratch, uint32_t writers, uint32_t host) {
+  ensure(writers < kMostWriters, "a host has more workers than its store of blocks can serve");
   const uint32_t buffers = kBuffersForAWriter * writers + kSpareBuffers;
   FileDescriptor memory = make_sparse_memory_file("simclock-blocks", sizeof(Tables) + buffers * kBufferBytes);
   const Store store(memory);
@@ -41,6 +41,7 @@ FileDescriptor Store::create(const std::filesystem::path& scratch, uint32_t writ
   check_call(getrandom(&header.first_id, sizeof header.first_id, 0), "cannot draw names for packs");
   const std::string folder = scratch / fmt::format("blocks-{:08x}", header.first_id >> 32);
   folder.copy(header.folder.data(), header.folder.size() - 1);
+  header.host = std::min(host, host_of(~PackId{0}));
   header.writers = writers;
   for (; header.free_buffers < buffers; ++header.free_buffers) {
     header.buffers[header.free_buffers] = buffers - header.free_buffers;

@@ -35,7 +35,7 @@ class OpenPacks {
 class Store {
  public:
   // It makes a folder of its own within `scratch` once it needs one.
-  static FileDescriptor create(const std::filesystem::path& scratch, uint32_t writers);
+  static FileDescriptor create(const std::filesystem::path& scratch, uint32_t writers, uint32_t host = 0);
 
   // Throws InputError if the host refuses the addresses.
   explicit Store(const FileDescriptor& memory, uint32_t writer = 0);
@@ -66,6 +66,7 @@ class Store {
   friend class Adoption;
   friend class Keeper;
   friend class Listing;
+  friend class Merger;
 
   [[nodiscard]] bool open_a_pack() const;
   // Copies the block into the writer's open pack, if that has room.

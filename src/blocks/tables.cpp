@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/on_exit.h"
 #include "base/time.h"
 #include "blocks/store.h"
 
@@ -64,10 +65,37 @@ PackNumber Tables::make_pack(uint32_t writer) {
   pack.writer = writer;
   pack.slots = pack.free_slot = pack.written = 0;
   pack.serial = ++header.last_serial;
-  pack.id = mix64(header.first_id + pack.serial);
+  pack.id = PackId{header.host} << (64 - kHostBits) | mix64(header.first_id + pack.serial) >> kHostBits;
+  pack.is_thinned = false;
   pack.summary = {};
   pack.state = Pack::State::kBusy;
   header.last_pack = std::max(header.last_pack.load(), number);
+  return number;
+}
+
+PackNumber Tables::enter(PackId id, const PackFile& file, const std::filesystem::path& path, uint32_t writer) {
+  const Locked adopting(*this, header.adopting);
+  for (PackNumber number = header.last_pack; number > 0; --number) {
+    if (Pack& pack = packs[number]; pack.id == id) {
+      if (const Locked locked(*this, pack.lock); pack.state != Pack::State::kFree && pack.id == id) {
+        ++pack.pins;
+        return number;
+      }
+    }
+  }
+  const PackNumber number = make_pack(writer);
+  Pack& pack = packs[number];
+  // If this fails it has no blocks, and is removed like any other.
+  const OnExit tell([&] { pack.state = Pack::State::kStored; });
+  const std::filesystem::path own_path = make_folder_for(pack);
+  share_file(path, own_path);
+  header.stored_bytes += pack.summary.length = std::filesystem::file_size(own_path);
+  for (uint32_t end = 0; const Listed& listed : file.table()) {
+    slots[place_at(number, pack.slots++)] = {kZeros, listed.end, listed.sum};
+    pack.written += std::exchange(end, listed.end) != listed.end && writer != kAnotherHost ? 1 : 0;
+  }
+  pack.id = id;
+  ++pack.pins;
   return number;
 }
 

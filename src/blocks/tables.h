@@ -61,11 +61,12 @@ struct alignas(64) Pack {
   std::atomic<uint32_t> buffer;  // From 1, while its blocks can be read from there.
   std::atomic<uint32_t> live;    // Its blocks that something refers to.
   std::atomic<uint32_t> pins;    // While it has any, its file stays.
+  std::atomic<bool> is_thinned;  // By a Merger.
   uint32_t writer;
   uint32_t slots;
   uint32_t most_slots;
-  uint32_t free_slot;  // From 1.
-  uint32_t written;    // The blocks in its file.
+  uint32_t free_slot;             // From 1.
+  std::atomic<uint32_t> written;  // The blocks in its file. Of another host's, only those that have been used here.
   PackNumber next_free;
   uint64_t serial;  // Its file's name. No other pack of the Store has it.
   PackId id;
@@ -82,6 +83,7 @@ struct Header {
   NameKey key;
   std::array<char, PATH_MAX> folder;
   uint64_t first_id;
+  uint32_t host;
   uint32_t writers;
   std::atomic<bool> is_abandoned;
   std::atomic<uint32_t> bell;  // A futex, which counts up whenever a Keeper may have work.
@@ -99,6 +101,9 @@ struct Header {
 };
 
 struct Tables {
+  // The writer of the packs that a Merger has brought.
+  static constexpr uint32_t kAnotherHost = kMostWriters - 1;
+
   Header header;
   std::array<Shard, kShards> shards;
   std::array<Writer, kMostWriters> writers;
@@ -124,6 +129,8 @@ struct Tables {
   void free_buffer_of(Pack& pack);
   // It is kBusy and has no buffer.
   PackNumber make_pack(uint32_t writer);
+  // Makes a file that is elsewhere one of its packs, unless it has that pack already, and pins it.
+  PackNumber enter(PackId id, const PackFile& file, const std::filesystem::path& path, uint32_t writer);
   // It must be kFree.
   void free_pack(PackNumber number);
   void unpin(PackNumber number);

@@ -236,6 +236,8 @@ class HostEngine {
                   uint64_t spare_bytes = 0);
   // That checkpoint counts, so nothing will be replayed from an earlier one.
   void forget_before(network::CheckpointNumber committed);
+  // The one at this instant counts, and has these among its pieces. This host may have copies of other hosts' there.
+  void note_pieces(Instant committed, const std::vector<std::string>& paths);
   // Sends an engine that stands in for `peer` all that was sent to that since the checkpoint, or closes the link if it
   // has not all been kept. At its first word it takes the peer's place. If the link breaks before, the peer keeps it.
   void feed(uint32_t peer, std::unique_ptr<PeerLink> link, network::CheckpointNumber since);

@@ -393,7 +393,7 @@ void HostedRun::confirm(Work& work, const Confirm& order) {
 void HostedRun::prune(Epoch epoch, const Prune& order) {
   if (const auto& accepted = vote_file_.vote().accepted; accepted && accepted->ledger.version.epoch == epoch) {
     for (const auto& [share, runner] : runners()) {
-      runner->note_committed(order.keep);
+      runner->note_committed(order.keep, order.pieces);
     }
     // Otherwise a later one has been proposed or will be, and its order will follow.
     if (const CheckpointManifest& own = accepted->manifest; own.id <= order.keep && may_remove_checkpoints()) {

@@ -433,12 +433,17 @@ void Runner::stop_feeding() {
   }
 }
 
-void Runner::note_committed(const CheckpointId& checkpoint) {
+void Runner::note_committed(const CheckpointId& checkpoint, const std::vector<StoredFile>& pieces) {
   committed_ = checkpoint.at;
-  post_order([this, checkpoint] {
+  std::vector<std::string> paths;
+  for (const StoredFile& piece : pieces) {
+    paths.push_back(path_inside(store_.folder(), piece.name));
+  }
+  post_order([this, checkpoint, paths = std::move(paths)] {
     if (checkpoint == last_ordered_.first && checkpoint.at > kStart) {
       engine_->forget_before(last_ordered_.second);
     }
+    engine_->note_pieces(checkpoint.at, paths);
   });
 }
 

@@ -40,7 +40,7 @@ class Runner {
   void feed(const PeerCall& call, std::unique_ptr<engine::PeerLink> link);
   // Turns back to the peers whose stand-ins no Start has confirmed. Those may be on a host that has gone silent.
   void stop_feeding();
-  void note_committed(const CheckpointId& checkpoint);
+  void note_committed(const CheckpointId& checkpoint, const std::vector<StoredFile>& pieces);
   // The last that it has worked for.
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   [[nodiscard]] const std::filesystem::path& scratch() const { return scratch_; }

@@ -1,6 +1,8 @@
 #include "engine/host/block_keeper.h"
 
 #include "base/disk_reserve.h"
+#include "base/disk_wait.h"
+#include "blocks/merger.h"
 
 namespace simclock::engine {
 namespace {
@@ -11,7 +13,7 @@ constexpr size_t kMostTendingThreads = 4;
 }  // namespace
 
 BlockKeeper::BlockKeeper(const HostJob& job, size_t workers, const std::function<void(EngineEvent)>& on_event)
-    : memory_(blocks::Store::create(job.scratch_folder, workers)), store_(memory_), keeper_(store_) {
+    : memory_(blocks::Store::create(job.scratch_folder, workers, job.host)), store_(memory_), keeper_(store_) {
   for (const std::string& path : job.restore ? job.restore->packs : std::vector<std::string>{}) {
     listed_[job.restore->at].insert(pack_at(path).value_or(0));
   }
@@ -33,7 +35,7 @@ void BlockKeeper::tend() {
   for (;;) {
     const uint32_t rings = keeper_.rings();
     try {
-      while (keeper_.work()) {
+      while (merge_copies() || keeper_.work()) {
       }
     } catch (const std::system_error& error) {
       // The blocks stay in memory. A worker that runs out of that finds out why.
@@ -41,6 +43,40 @@ void BlockKeeper::tend() {
     }
     keeper_.await_ring(rings);
   }
+}
+
+void BlockKeeper::note_committed(Instant at, const std::vector<std::string>& paths) {
+  const std::scoped_lock lock(mutex_);
+  const std::set<PackId> known = std::exchange(offered_, {});
+  for (const std::string& path : paths) {
+    if (const auto pack = pack_at(path)) {
+      offered_.insert(*pack);
+      const bool is_unused = listed_[at].insert(*pack).second;
+      if (is_unused && !known.contains(*pack) && blocks::Merger::gives_way_to(store_, *pack)) {
+        unmerged_.push_back(path);
+      }
+    }
+  }
+  unmerged_.empty() ? void() : keeper_.ring();
+}
+
+bool BlockKeeper::merge_copies() {
+  std::unique_lock lock(mutex_);
+  const std::vector<std::string> paths = std::exchange(unmerged_, {});
+  lock.unlock();
+  if (paths.empty()) {
+    return false;
+  }
+  blocks::Merger merger(store_);
+  for (const std::string& path : paths) {
+    try {
+      const DiskWait waiting(path);
+      merger.merge(pack_at(path).value(), path);
+    } catch (const std::runtime_error&) {
+      // It holds memory, or is not here. If it is damaged, those who count on that copy find out.
+    }
+  }
+  return true;
 }
 
 void BlockKeeper::begin_checkpoint(Instant committed) {

@@ -26,6 +26,8 @@ class BlockKeeper {
   // blocks::Keeper does, and for a lack of room.
   void add_to_checkpoint(const CheckpointWritten& report, const std::filesystem::path& folder, CheckpointRoom& disk,
                          const std::function<void(WrittenPack)>& on_new);
+  // That checkpoint counts, and has these pieces. Those that are here may have blocks of this host's too.
+  void note_committed(Instant at, const std::vector<std::string>& paths);
   void unpin(const blocks::PackIds& packs);
 
   // Once the workers have been killed.
@@ -33,6 +35,7 @@ class BlockKeeper {
 
  private:
   void tend();
+  bool merge_copies();
   [[nodiscard]] bool is_new(Instant at, PackId pack);
 
   FileDescriptor memory_;
@@ -41,6 +44,8 @@ class BlockKeeper {
   std::mutex mutex_;
   Instant committed_;
   std::map<Instant, std::set<PackId>> listed_;  // By checkpoint.
+  std::set<PackId> offered_;                    // The packs of the last that was committed.
+  std::vector<std::string> unmerged_;
   std::list<std::jthread> threads_;
 };
 

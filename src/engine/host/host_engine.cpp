@@ -137,6 +137,11 @@ void HostEngine::forget_before(network::CheckpointNumber committed) {
     state_->relay->forget_before(committed);
   }
 }
+
+void HostEngine::note_pieces(Instant committed, const std::vector<std::string>& paths) {
+  state_->blocks.note_committed(committed, paths);
+}
+
 void HostEngine::expect_state(uint64_t memory_bytes, const std::function<uint64_t()>& spare_bytes) {
   const size_t count = state_->spools.size();
   for (Spool& spool : state_->spools) {

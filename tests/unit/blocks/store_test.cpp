@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "blocks/adoption.h"
 #include "blocks/keeper.h"
+#include "blocks/merger.h"
 #include "support/scratch_folder.h"
 
 namespace simclock::blocks {
@@ -249,6 +250,34 @@ TEST_F(Blocks, OfTwoHostsBecomeOneWhereTheyMeet) {
   EXPECT_EQ(moved.blocks, here.blocks);
 }
 
+TEST_F(Blocks, ThatACopyOfAnEarlierHostsPackHasAreUsedFromThere) {
+  File first(memory_, 0, 20 * kBlocksInAMiB);
+  File second(Store::create(folder_.path, 1, 1), 0, first.blocks.size());
+  first.fill(1);
+  for (size_t at = 0; at < second.blocks.size(); ++at) {
+    second.write(at, at % 2 == 0 ? at + 1 : 1'000'000 + at);
+  }
+  const Saved copy(first, folder_.path / "copy");
+  {
+    Merger merger(second.store);
+    for (const auto& [number, id] : copy.packs) {
+      EXPECT_TRUE(Merger::gives_way_to(second.store, id));
+      EXPECT_FALSE(Merger::gives_way_to(first.store, id));
+      merger.merge(id, copy.path_of(id));
+    }
+  }
+  second.settle();
+  const Saved saved(second, folder_.path / "saved");
+  EXPECT_NEAR(second.store.bytes_on_disk(), 1.5 * first.store.bytes_on_disk(), kMiB / 2);
+  std::ranges::for_each(copy.packs, [&](const auto& pack) { EXPECT_TRUE(fs::exists(saved.path_of(pack.second))); });
+  first.fill(0);
+  first.settle();
+  fs::remove_all(copy.folder);
+  EXPECT_TRUE(second.is_right());
+  saved.restore(first);
+  EXPECT_TRUE(first.is_right());
+}
+
 TEST_F(Blocks, ThatTheDiskHasDamagedAreNeverReadMovedOrAdopted) {
   File file(memory_, 0, 24 * kBlocksInAMiB);
   file.fill(1);
@@ -300,6 +329,18 @@ TEST_F(Blocks, StayRightWhileWritersKeepersAndCheckpointsRace) {
       };
       for (int round = 0; round < 12; ++round) {
         const Saved saved(file, folder_.path / std::to_string(writer), change);
+        if (random.chance(0.4)) {
+          File other(Store::create(folder_.path, 1), 0, file.blocks.size());
+          for (size_t at = 0; at < other.blocks.size(); ++at) {
+            other.write(at, file.numbers[at]);
+          }
+          const Saved copy(other, saved.folder);
+          for (Merger merger(store); const auto& [number, id] : copy.packs) {
+            merger.merge(id, copy.path_of(id));
+          }
+          other.fill(0);
+          other.settle();
+        }
         random.chance(0.4) ? saved.restore(file) : change();
         fs::remove_all(saved.folder);
         ASSERT_TRUE(file.is_right());
