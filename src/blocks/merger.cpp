@@ -70,7 +70,7 @@ void Merger::merge(PackId id, const std::filesystem::path& path) {
   const PackNumber number = tables.enter(id, file, path, Tables::kAnotherHost);
   // The other host's blocks are no waste here, since this one has to keep their copy anyway.
   const OnExit finish([&] {
-    tables.packs[number].written = tables.packs[number].live;
+    tables.packs[number].written = tables.packs[number].live.load();
     tables.unpin(number);
   });
   Bytes blocks(kBlocksMergedAtOnce * kBlockBytes);

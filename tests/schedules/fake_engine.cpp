@@ -354,6 +354,7 @@ CoreScheduler HostEngine::core_scheduler() { return {state_->cores, {}}; }
 void HostEngine::expect_state(uint64_t /*memory_bytes*/, const std::function<uint64_t()>& /*spare_bytes*/) {}
 bool HostEngine::give_up_spare_memory() { return false; }
 void HostEngine::expect_beats() {}
+void HostEngine::note_pieces(Instant /*committed*/, const std::vector<std::string>& /*paths*/) {}
 std::map<GuestId, uint64_t> HostEngine::bytes_in_blocks() const { return {}; }
 std::vector<TracedCall> HostEngine::last_calls(uint32_t /*worker*/, GuestId /*guest*/) const { return {}; }
 
