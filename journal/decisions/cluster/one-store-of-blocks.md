@@ -39,6 +39,20 @@ From `benchmarks/stored_blocks.py`, with two local hosts. Each is a single run o
 So a worker whose blocks die after they were sealed now gets larger packs, up to 32 MiB. The agent's share of the CPU time then fell from 39% to 25%, where 0.14.0's is 20%. For the 256 MiB, run side by side, worker and agent took 14.3 and 9.8 s, against 14.9 and 13.1.
 The table is from before that change. The disk is larger in this case, because a checkpoint holds a pack's dead blocks too: up to 1.5 times the live ones, in two checkpoints on two hosts. A limit of 1.1 would move 4.7 blocks for each that is written, in place of 0.7.
 
+## Blocks that two hosts have
+
+With the same data on two hosts, each keeps its own packs and a copy of the other's, which is four times the distinct bytes. We weighed three ways.
+
+| Way | Verdict |
+| --- | --- |
+| Keep a copy as references into the host's own packs | Every check of a copy is a checksum of a file, and all of those would have to change. |
+| Agree on who stores a block before a checkpoint names it | It alone spares the sending. It puts a round of messages into each checkpoint, and needs names that hosts share. Not built. |
+| After the commit, the host with the higher number uses its copy of the other's pack | Built. The protocol is unchanged, since a checkpoint may already name any pack of the one before. |
+
+Giving way by the packs' random ids, and not by the hosts' numbers, would leave both hosts with half-dead packs, and each collection would make the duplicates again.
+A test has 30 MB on two hosts come to under 2.4 times that. But the blocks of the last two checkpoints are still there four times, so the peak falls only in a run that writes over many checkpoints.
+Nor is a block found that the later host writes after it has looked at the pack. We did not measure this on Ceph.
+
 ## Wrong guesses
 
 - We expected files to be what stands between corvid-repair and a disk of 60 GB. With them gone it is the checkpoints of guests' memory: 7.2 GB on each host a quarter through the load, and 15 GB in all at the small size. Those share only within a worker, and only what is aligned to a page.

@@ -2,7 +2,6 @@
 
 import csv
 import os
-import shutil
 import signal
 
 import pytest
@@ -57,24 +56,22 @@ def test_the_workers_of_a_host_share_their_blocks(simclock):
     run.wait()
 
 
-def test_what_two_hosts_guests_have_in_common_is_kept_twice_and_outlives_either_host(simclock):
+def test_what_two_hosts_guests_have_in_common_is_kept_twice_and_outlives_its_maker(simclock):
     script = "seq 3000000 | base64 >/tmp/f; sleep 4; seq 3000000 | base64 | cmp - /tmp/f && echo 0 wrong"
     guests = {"count": 2, "host": "{{index}}", "run": ["sh", "-c", script], "cpu": "free", "disk": QUICK_DISK}
     scenario = {"duration": "9s", "guests": {"g": {**guests, "access": {"latency": "5ms"}}}}
     with simclock.held_at(1) as gate:
-        run = run_to(simclock.start(scenario, hosts=2, **OFTEN), gate, 1)
+        run = run_to(simclock.start(scenario, hosts=3, **OFTEN), gate, 1)
         one_copy = bytes_in(live_packs(run.dir / "agents/host0"))
         assert one_copy > 10 * MIB
         # The later host lets go of its own packs in the background, and a checkpoint after that no longer has them.
         wait_for(lambda: not live_glob(run.dir, "agents/host1/runs/*/scratch/*/work/blocks-*/[12]"), "the merge")
         run_to(run, gate, 3)
         wait_for(lambda: disk_of_hosts(run) < 2.4 * one_copy, "the pruning")
-        run.process.kill()
-        run.wait(status=None)
-    shutil.rmtree(live_glob(run.dir, "agents/host0/runs/*/checkpoints")[0])
-    resumed = simclock.start_resume(run.dir)
-    check_right(resumed, simclock.start(scenario, hosts=2))
-    assert resumed.summary["recoveries"][-1]["resumed_from_ns"] == 3e9
+        os.kill(run.hosts[0]["pid"], signal.SIGKILL)
+        until(run, lambda line: line["epoch"] > 1)
+    check_right(run, simclock.start(scenario, hosts=3))
+    assert run.summary["recoveries"][-1]["resumed_from_ns"] == 3e9
 
 
 def test_rewritten_blocks_give_their_room_back(simclock):

@@ -253,9 +253,10 @@ TEST_F(Blocks, OfTwoHostsBecomeOneWhereTheyMeet) {
 TEST_F(Blocks, ThatACopyOfAnEarlierHostsPackHasAreUsedFromThere) {
   File first(memory_, 0, 20 * kBlocksInAMiB);
   File second(Store::create(folder_.path, 1, 1), 0, first.blocks.size());
-  first.fill(1);
+  // None of these compresses.
   for (size_t at = 0; at < second.blocks.size(); ++at) {
-    second.write(at, at % 2 == 0 ? at + 1 : 1'000'000 + at);
+    first.write(at, 3 * at + 1);
+    second.write(at, 3 * at + 1 + at % 2);
   }
   const Saved copy(first, folder_.path / "copy");
   {
