@@ -56,8 +56,9 @@ def test_the_workers_of_a_host_share_their_blocks(simclock):
     run.wait()
 
 
-def test_what_two_hosts_guests_have_in_common_is_kept_twice_and_outlives_its_maker(simclock):
-    script = "seq 3000000 | base64 >/tmp/f; sleep 4; seq 3000000 | base64 | cmp - /tmp/f && echo 0 wrong"
+@pytest.mark.parametrize("loses_its_maker", [False, True])
+def test_what_two_hosts_guests_have_in_common_is_kept_twice(simclock, loses_its_maker):
+    script = "seq 3000000 | base64 >f; sleep 4; seq 3000000 | base64 | cmp - f && echo 0 wrong"
     guests = {"count": 2, "host": "{{index}}", "run": ["sh", "-c", script], "cpu": "free", "disk": QUICK_DISK}
     scenario = {"duration": "9s", "guests": {"g": {**guests, "access": {"latency": "5ms"}}}}
     with simclock.held_at(1) as gate:
@@ -68,10 +69,13 @@ def test_what_two_hosts_guests_have_in_common_is_kept_twice_and_outlives_its_mak
         wait_for(lambda: not live_glob(run.dir, "agents/host1/runs/*/scratch/*/work/blocks-*/[12]"), "the merge")
         run_to(run, gate, 3)
         wait_for(lambda: disk_of_hosts(run) < 2.4 * one_copy, "the pruning")
-        os.kill(run.hosts[0]["pid"], signal.SIGKILL)
-        until(run, lambda line: line["epoch"] > 1)
-    check_right(run, simclock.start(scenario, hosts=3))
-    assert run.summary["recoveries"][-1]["resumed_from_ns"] == 3e9
+        if loses_its_maker:
+            os.kill(run.hosts[0]["pid"], signal.SIGKILL)
+            until(run, lambda line: line["epoch"] > 1)
+    plain = simclock.start(scenario, hosts=3)
+    check_right(run, plain)
+    assert run.everything_guests_left() == plain.everything_guests_left()
+    assert [recovery["resumed_from_ns"] for recovery in run.summary["recoveries"]] == [3e9] * loses_its_maker
 
 
 def test_rewritten_blocks_give_their_room_back(simclock):
