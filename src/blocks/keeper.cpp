@@ -27,10 +27,57 @@ constexpr size_t kSmallPacksForAnyStore = 12;
 
 bool claim(Pack& pack, Pack::State from, Pack::State to) { return pack.state.compare_exchange_strong(from, to); }
 
+DiskSpace disk_of(const Tables& tables) { return disk_space(fs::path(tables.header.folder.data()).parent_path()); }
+
+bool has_one_name(const fs::path& file) {
+  struct stat status {};
+  return lstat(file.c_str(), &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink == 1;
+}
+
+// A pinned pack may be only partly adopted, and could not be removed yet.
+std::vector<PackUse> uses_of_packs(const Tables& tables) {
+  std::vector<PackUse> uses;
+  for (PackNumber number = tables.header.last_pack; number > 0; --number) {
+    if (const Pack& pack = tables.packs[number]; pack.state == Pack::State::kStored && pack.pins == 0) {
+      const PackUse use{number,    pack.writer,     pack.written,
+                        pack.live, pack.is_thinned, pack.writer == Tables::kAnotherHost};
+      if (use.live > 0 && use.written > 0) {
+        uses.push_back(use);
+      }
+    }
+  }
+  return uses;
+}
+
+// Collecting takes room before it gives any, and gives none while a checkpoint has the same packs. So on a disk that is
+// short it empties only other packs, and even then leaves the records their room.
+std::vector<PackNumber> choose_within_room(const Tables& tables, double most_stored_for_each_used) {
+  const bool merges = most_stored_for_each_used == kMostStoredForEachUsed;
+  const CollectionLimits limits{most_stored_for_each_used, tables.slots_in_a_full_pack(),
+                                merges ? kSmallPacksForAnyStore + 2 * tables.header.writers : SIZE_MAX};
+  std::vector<PackUse> uses = uses_of_packs(tables);
+  std::vector<PackNumber> chosen = choose_packs_to_empty(uses, limits);
+  if (chosen.empty()) {
+    return chosen;
+  }
+  const DiskSpace disk = disk_of(tables);
+  const auto leaves = [&](uint64_t bytes) {
+    std::ranges::for_each(chosen, [&](PackNumber number) { bytes += tables.packs[number].live * kBlockBytes; });
+    return disk.free_bytes >= bytes;
+  };
+  if (leaves(kept_from_checkpoints(disk.size_bytes, tables.header.stored_bytes))) {
+    return chosen;
+  }
+  std::erase_if(uses,
+                [&](const PackUse& use) { return !has_one_name(tables.path_of(tables.packs[use.number].serial)); });
+  chosen = choose_packs_to_empty(std::move(uses), limits);
+  return leaves(kLastDiskReserve) ? chosen : std::vector<PackNumber>{};
+}
+
 // Workers may hold it open for long, and it would keep its room.
 void empty_and_remove(const fs::path& file) {
   const DiskWait waiting(file);
-  if (struct stat status{}; lstat(file.c_str(), &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink == 1) {
+  if (has_one_name(file)) {
     std::error_code ignored;
     fs::resize_file(file, 0, ignored);
   }
@@ -134,7 +181,7 @@ bool Keeper::write(PackNumber number, Haste haste) {
 
 // A disk that other things have nearly filled may still have room for a small run.
 bool Keeper::has_room_for(uint64_t bytes) const {
-  const DiskSpace disk = disk_space(fs::path(tables_.header.folder.data()).parent_path());
+  const DiskSpace disk = disk_of(tables_);
   return disk.free_bytes >= bytes + kept_from_files(disk.size_bytes, tables_.header.stored_bytes);
 }
 
@@ -177,20 +224,7 @@ bool Keeper::remove_if_dead(PackNumber number) {
 }
 
 bool Keeper::collect(double most_stored_for_each_used) {
-  std::vector<PackUse> uses;
-  for (PackNumber number = tables_.header.last_pack; number > 0; --number) {
-    if (const Pack& pack = tables_.packs[number]; pack.state == Pack::State::kStored) {
-      const PackUse use{number,    pack.writer,     pack.written,
-                        pack.live, pack.is_thinned, pack.writer == Tables::kAnotherHost};
-      if (use.live > 0 && use.written > 0) {
-        uses.push_back(use);
-      }
-    }
-  }
-  const bool merges = most_stored_for_each_used == kMostStoredForEachUsed;
-  std::vector<PackNumber> chosen =
-      choose_packs_to_empty(std::move(uses), {most_stored_for_each_used, tables_.slots_in_a_full_pack(),
-                                              merges ? kSmallPacksForAnyStore + 2 * tables_.header.writers : SIZE_MAX});
+  std::vector<PackNumber> chosen = choose_within_room(tables_, most_stored_for_each_used);
   const bool has_work = !chosen.empty();
   std::erase_if(chosen, [this](PackNumber number) {
     return !claim(tables_.packs[number], Pack::State::kStored, Pack::State::kEmptying);

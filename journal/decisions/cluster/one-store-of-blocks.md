@@ -57,6 +57,7 @@ Nor is a block found that the later host writes after it has looked at the pack.
 
 - We expected files to be what stands between corvid-repair and a disk of 60 GB. With them gone it is the checkpoints of guests' memory: 7.2 GB on each host a quarter through the load, and 15 GB in all at the small size. Those share only within a worker, and only what is aligned to a page.
 - We expected loading to speed up by as much as the guests' kernel had taken. At the small size it went from 122 s to 82, on another machine and with other changes. Workers are busy for only an eighth of it, and mostly wait for each other.
+- We took collecting for something that gives room. A review showed it filling a small disk to the last byte: it writes first, and a pack that a checkpoint has too frees nothing.
 - The stand-in for the engine in the storm replaces the real one function by function, so a new function linked without complaint and ran on the wrong state.
 
 ## What is left

@@ -2,7 +2,9 @@
 
 import csv
 import os
+import shutil
 import signal
+import time
 
 import pytest
 
@@ -84,6 +86,18 @@ def test_rewritten_blocks_give_their_room_back(simclock):
         until(run, lambda line: line["virtual_ns"] == 3e9)
         wait_for(lambda: bytes_in(live_packs(run.dir)) < 1.5 * 16 * MIB + 5 * MIB, "the dead blocks to go")
     assert run.wait().stdout("g0") == "0 wrong\n"
+
+
+def test_collecting_leaves_the_records_their_room(simclock, make_rig):
+    rig = make_rig(1)
+    rig.resize_disk(0, "170m")
+    run = rig.start(churners(simclock, 1, 80, 0, 600), checkpoint_every="300ms", host_timeout="60s")
+    free = []
+    while run.status is None:
+        free.append(shutil.disk_usage(rig.data(0)).free)
+        time.sleep(0.002)
+    assert run.wait().stdout("g0") == "0 wrong\n" and min(free) > 4 * MIB
+    assert not any("No space left" in recovery["cause"] for recovery in run.summary["recoveries"])
 
 
 @pytest.mark.parametrize("fault", [{"corrupt": "g0", "files": "f", "bits": 50}, {"kill": "g0", "for": "100ms"}])
