@@ -12,6 +12,7 @@
 #include "base/error.h"
 #include "base/serialize.h"
 #include "base/sparse_memory.h"
+#include "blocks/keeper.h"
 #include "engine/host/shared_task.h"
 #include "engine/host/worker_launch.h"
 #include "engine/worker/worker.h"
@@ -125,6 +126,8 @@ void run_worker(int argument_count, char** arguments, const PrepareGuests& prepa
     simulate(std::stoul(arguments[1]), agent, prepare_guests);
   } catch (const InputError& error) {
     agent.report(Broken{Broken::Cause::kHostUnfit, error.what()});
+  } catch (const blocks::Keeper::FillsDisk&) {
+    agent.report(Broken{Broken::Cause::kGuestsFillDisk, "its disk has no room for the files that its guests leave"});
   } catch (const std::exception& error) {
     agent.report(Broken{Broken::Cause::kWorkerDied, error.what()});
   }
