@@ -102,8 +102,9 @@ bool has_room_to_deal(size_t guests, size_t cores) {
 // others to half of the lookahead whenever it was busy, so the ports get workers of their own.
 std::optional<DealtWorkers> dealt(const std::vector<Row>& workers, Row row, const cost::Crew& host,
                                   bool is_first_guess) {
-  // Ports take an eighth of the time when bulk data moves.
+  // Ports take about an eighth of the time when bulk data moves. Their workers seldom sleep, so few guests get fewer.
   constexpr size_t kCoresForAPortWorker = 8;
+  constexpr size_t kGuestsForAPortWorker = 64;
   // A large host's agent has a store's checkpoints and files to write meanwhile.
   const size_t for_workers = std::min(host.quiet_cores, host.cores - host.cores / 16 * 2);
   const size_t cores = std::min(is_first_guess ? row.size() / 2 : workers.size(), for_workers);
@@ -119,7 +120,9 @@ std::optional<DealtWorkers> dealt(const std::vector<Row>& workers, Row row, cons
   }
   // Guests that are all equally far apart are on one router, or each on its own.
   const bool shares_ports = least.gap_before < widest.gap_before;
-  const size_t for_ports = shares_ports ? (cores + kCoresForAPortWorker / 2) / kCoresForAPortWorker : 0;
+  const size_t wanted_for_ports =
+      std::min((cores + kCoresForAPortWorker / 2) / kCoresForAPortWorker, 1 + row.size() / kGuestsForAPortWorker);
+  const size_t for_ports = shares_ports ? wanted_for_ports : 0;
   return DealtWorkers{deal_among_workers(row, cores - for_ports), for_ports};
 }
 

@@ -60,8 +60,8 @@ class Pacer {
   // The worker has reached the horizon that it knew, or a hold. It may not pass `stop`.
   void stopped(const Outlook& outlook, Instant stop);
 
-  // Whether it would spin if it had to wait.
-  [[nodiscard]] bool has_time_to_spare() const { return core_scheduler_.may_spin(local_index_); }
+  // Whether it would spin if it had to wait, and so keep what it has fetched.
+  [[nodiscard]] bool has_time_to_spare() const { return core_scheduler_.may_spin(local_index_) && !doze_until(); }
   // Waits until horizon() may have grown to some use, or somebody calls. It may return early.
   void wait_for_horizon();
   // Waits until every worker has reached `instant`, or somebody calls, and tells whether they have.
@@ -85,6 +85,8 @@ class Pacer {
   }
   void agree_to_skip(Instant idle_until);
   void call_relay();
+  // Nothing if its turn is near.
+  [[nodiscard]] std::optional<Awaited> doze_until() const;
   void promise_quiet(Instant clock, Instant until);
   // A sleeper is woken only at `sleep_until`.
   void wait(const Awaited& awaited, Instant sleep_until, Manner manner = Manner::kPressing);
