@@ -65,6 +65,7 @@ struct PlanRequest {
   std::vector<uint64_t> guest_bytes_in_packs;      // So much of its files needs no room beside those.
   // No host gets more than this share of its room, unless no plan can keep to that, or only a much slower one.
   double most_fill = kFullHost;
+  bool hosts_are_local = false;  // The command has started them itself, so a few of them share a memory.
 };
 
 struct WorkerSummary {

@@ -58,6 +58,7 @@ void check_memory(const scenario::Scenario& scenario, const std::map<uint32_t, u
 }  // namespace
 
 void PlanSource::start_planner(bool hosts_are_local) {
+  hosts_are_local_ = hosts_are_local;
   // Before its own threads make the cores look busy.
   if (hosts_are_local && scenario_.guests.size() >= engine::cost::kGuestsWorthAWideStart && settings_.core_limit != 1 &&
       allowed_cpus().size() > 1) {
@@ -82,7 +83,7 @@ void PlanSource::note_host(HostId host, const Facts& facts) {
 }
 
 engine::PlanRequest PlanSource::request(const Hosts& members, const Hosts& barred) const {
-  engine::PlanRequest request{.hosts = offers_, .placement = settings_.placement};
+  engine::PlanRequest request{.hosts = offers_, .placement = settings_.placement, .hosts_are_local = hosts_are_local_};
   const auto is_spare = [&](HostId host) { return roles_.spares.contains(host); };
   const auto is_usable = [&](HostId host) {
     return members.contains(host) && !barred.contains(host) && offers_[host].cores > 0;

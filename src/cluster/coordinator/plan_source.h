@@ -76,7 +76,8 @@ class PlanSource {
   std::map<uint32_t, uint64_t> memory_;      // The most that each machine has had free, since our own guests take some.
   std::map<uint32_t, Duration> core_times_;  // The first of each machine, for the same reason.
   std::vector<Duration> round_trips_;        // In order.
-  uint32_t busy_at_first_ = 0;               // Cores of this machine.
+  bool hosts_are_local_ = false;
+  uint32_t busy_at_first_ = 0;  // Cores of this machine.
   Measurements measured_;
   std::optional<Booker> booker_;
   std::map<HostId, uint32_t> booked_;  // Cores that this run has.

@@ -21,7 +21,9 @@ engine::PlanRequest preflight(scenario::Scenario& scenario, const RunSettings& s
       plan_source.note_host(host, here);
       hosts.insert(host);
     }
-    return plan_source.request(hosts);
+    engine::PlanRequest request = plan_source.request(hosts);
+    request.hosts_are_local = true;
+    return request;
   }
   Site site(cluster_file, {}, 0, "check");
   const auto [setup, contacts] = site.survey_for_new_run(scenario, settings);

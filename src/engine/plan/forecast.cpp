@@ -40,6 +40,20 @@ class Parts {
   Duration least_ = of_news_;
 };
 
+// Hosts that share a memory keep step as one host's workers do.
+std::vector<Share> shares_by_memory(const GuestPlacement& guests) {
+  if (!guests.shares_memory || guests.shares.size() == 1) {
+    return guests.shares;
+  }
+  Share all{.host = guests.shares.front().host, .end_worker = guests.shares.back().end_worker};
+  for (const Share& share : std::span(guests.shares).subspan(1)) {
+    all.host.cores += share.host.cores;
+    all.host.quiet_cores += share.host.quiet_cores;
+    all.host.speed = std::min(all.host.speed, share.host.speed);
+  }
+  return {all};
+}
+
 }  // namespace
 
 std::vector<double> loads_by_worker(const PlanBasis& basis, const std::vector<PortPlace>& ports) {
@@ -65,7 +79,7 @@ double forecast(const PlanBasis& basis, const std::vector<PortPlace>& ports, con
   const auto with_window = [&](const Lookahead& lookahead, WorkerId to) {
     return std::min(lookahead.from_guests + window, lookahead.from_shared + (has_shared_ports[to] ? 0ns : window / 2));
   };
-  const std::vector<Share>& shares = basis.guests.shares;
+  const std::vector<Share> shares = shares_by_memory(basis.guests);
   const auto share_of = [&](WorkerId worker) {
     return std::ranges::upper_bound(shares, worker, {}, &Share::end_worker) - shares.begin();
   };

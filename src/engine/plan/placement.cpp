@@ -294,7 +294,7 @@ class GuestPlacer {
     const auto would_deal = [&](const ChosenHost& host) {
       return has_room_to_deal(free_seats_.size() / hosts.size(), host.quiet_cores);
     };
-    if (hosts.size() < 2 || !share_a_memory(hosts, hosts.size()) || !is_flat(free_seats_) ||
+    if (hosts.size() < 2 || !share_a_memory(hosts.size()) || !may_deal() || !is_flat(free_seats_) ||
         !std::ranges::all_of(hosts, would_deal) ||
         !are_kinds_uneven(share_out(free_groupings_.back(), capacities), takers.size())) {
       return std::nullopt;
@@ -305,12 +305,12 @@ class GuestPlacer {
     return seating;
   }
 
-  [[nodiscard]] bool share_a_memory(const std::vector<ChosenHost>& hosts, size_t busy_hosts) const {
-    const auto is_here = [&](const ChosenHost& host) {
-      return request_.hosts[host.index].machine == request_.hosts[hosts.front().index].machine;
-    };
-    return busy_hosts == 1 || (busy_hosts <= cost::kMostHostsToShareMemory && std::ranges::all_of(hosts, is_here));
+  [[nodiscard]] bool share_a_memory(size_t hosts) const {
+    return hosts == 1 || (request_.hosts_are_local && hosts <= cost::kMostHostsToShareMemory);
   }
+
+  // Dealing makes every way a shared one, which is too dear where ways are long.
+  [[nodiscard]] bool may_deal() const { return workload_.share_of_hops() * kCoresForAPortWorker <= 1; }
 
   static double waiting(const HostSelection& selection, cost::Coupling near, size_t hosts, Duration window) {
     near.lookahead += window;
@@ -345,8 +345,12 @@ class GuestPlacer {
     const std::vector<ChosenHost>& hosts = selection.hosts;
     const auto rows = rows_of(seating, hosts.size());
     const size_t busy_hosts = std::ranges::count_if(rows, [](Row row) { return !row.empty(); });
-    const bool has_far_peers = !share_a_memory(hosts, busy_hosts);
-    GuestPlacement placement{.host_round_trip = selection.round_trip};
+    const auto is_elsewhere = [&](const ChosenHost& host) {
+      return request_.hosts[host.index].machine != request_.hosts[hosts.front().index].machine;
+    };
+    const bool has_far_peers =
+        busy_hosts > cost::kMostHostsToShareMemory || (busy_hosts > 1 && std::ranges::any_of(hosts, is_elsewhere));
+    GuestPlacement placement{.host_round_trip = selection.round_trip, .shares_memory = share_a_memory(busy_hosts)};
     for (size_t host = 0; host < hosts.size(); ++host) {
       if (!rows[host].empty()) {
         add_share({hosts[host], workload_.of_relay(rows[host].size(), busy_hosts), has_far_peers}, rows[host], window,
@@ -368,8 +372,9 @@ class GuestPlacer {
     if (is_first_guess_for_one_host) {
       worker_rows = widened(std::move(worker_rows), row, share.crew());
     }
-    const auto dealt_workers =
-        share.has_far_peers ? std::nullopt : dealt(worker_rows, row, share.crew(), request_.guest_load.empty());
+    const auto dealt_workers = placement.shares_memory && may_deal()
+                                   ? dealt(worker_rows, row, share.crew(), request_.guest_load.empty())
+                                   : std::nullopt;
     if (dealt_workers) {
       worker_rows.assign(dealt_workers->hands.begin(), dealt_workers->hands.end());
     }

@@ -32,7 +32,8 @@ struct GuestPlacement {
   Duration worker_gap = kForever;
   Duration host_gap = kForever;
   Duration host_round_trip{};
-  double slowdown = 0;  // If the ports divide as well as the guests do.
+  bool shares_memory = false;  // All of its workers do.
+  double slowdown = 0;         // If the ports divide as well as the guests do.
   double fill = 0;
   double checkpoint_fill = 0;
   double surcharge = 1;  // As for Room.

@@ -102,8 +102,7 @@ bool has_room_to_deal(size_t guests, size_t cores) {
 // others to half of the lookahead whenever it was busy, so the ports get workers of their own.
 std::optional<DealtWorkers> dealt(const std::vector<Row>& workers, Row row, const cost::Crew& host,
                                   bool is_first_guess) {
-  // Ports take about an eighth of the time when bulk data moves. Their workers seldom sleep, so few guests get fewer.
-  constexpr size_t kCoresForAPortWorker = 8;
+  // Ports' workers seldom sleep, so few guests get fewer of them.
   constexpr size_t kGuestsForAPortWorker = 64;
   // A large host's agent has a store's checkpoints and files to write meanwhile.
   const size_t for_workers = std::min(host.quiet_cores, host.cores - host.cores / 16 * 2);

@@ -17,6 +17,9 @@ std::vector<Row> split_among_workers(Row row, const cost::Crew& host);
 // several times over, in a phase that may end before a move can be made.
 std::vector<Row> widened(std::vector<Row> workers, Row row, const cost::Crew& host);
 
+// Ports take about an eighth of the time when bulk data moves.
+inline constexpr size_t kCoresForAPortWorker = 8;
+
 // Whether a host with these is large enough for dealing to pay.
 bool has_room_to_deal(size_t guests, size_t cores);
 

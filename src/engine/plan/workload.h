@@ -22,6 +22,7 @@ class Workload {
   // Of each relay, if all hosts have copies of the shared ports.
   [[nodiscard]] double of_ghosts() const;
 
+  [[nodiscard]] double share_of_hops() const { return share_of_hops_; }
   [[nodiscard]] double mean_of_a_guest() const { return by_guest_.empty() ? 0 : total_ / by_guest_.size(); }
 
  private:

@@ -116,7 +116,8 @@ ptrdiff_t most_of(std::string_view group, const Sketch& sketch, const Plan& plan
 TEST(Planner, DealsEachKindOfAStoresGuestsAmongTheCoresOfOneMachine) {
   const Sketch sketch = store_in_racks(600, 600);
   for (const size_t count : {1, 2}) {
-    const Plan plan = Planner(sketch.scenario).plan({.hosts = std::vector<HostOffer>(count, {.cores = 32})});
+    const Plan plan =
+        Planner(sketch.scenario).plan({.hosts = std::vector<HostOffer>(count, {.cores = 32}), .hosts_are_local = true});
     EXPECT_EQ(plan.workers.size(), 28);
     EXPECT_EQ(hosts_used(plan).size(), count);
     EXPECT_LE(most_of("server", sketch, plan), 26);
@@ -134,7 +135,8 @@ TEST(Planner, DealsEachKindOfAStoresGuestsAmongTheCoresOfOneMachine) {
 TEST(Planner, KeepsTheWholeLookaheadBetweenGuestsOfSplitRacks) {
   const Sketch sketch = store_in_racks(120, 120);
   for (const size_t count : {1, 2}) {
-    const Plan plan = Planner(sketch.scenario).plan({.hosts = std::vector<HostOffer>(count, {.cores = 32})});
+    const Plan plan =
+        Planner(sketch.scenario).plan({.hosts = std::vector<HostOffer>(count, {.cores = 32}), .hosts_are_local = true});
     const Lookaheads lookaheads = decode<PlanLayout>(plan.details).lookahead;
     for (WorkerId from = 0; from < plan.workers.size(); ++from) {
       for (const auto& [to, lookahead] : lookaheads.from[from]) {
@@ -143,6 +145,17 @@ TEST(Planner, KeepsTheWholeLookaheadBetweenGuestsOfSplitRacks) {
       }
     }
   }
+}
+
+TEST(Planner, PredictsNoMessagesBetweenAFewLocalHosts) {
+  const Sketch sketch = store_in_racks(120, 120);
+  const auto slowdown = [&](size_t count, bool are_local) {
+    return Planner(sketch.scenario)
+        .plan({.hosts = std::vector<HostOffer>(count, {.cores = 32}), .hosts_are_local = are_local})
+        .predicted_slowdown;
+  };
+  EXPECT_LT(slowdown(2, true), 1.2 * slowdown(1, true));
+  EXPECT_GT(slowdown(2, false), 2 * slowdown(1, true));
 }
 
 TEST(Planner, DealsFewOthersToTheWorkerOfAGuestThatIsMeasuredToBeBusy) {
