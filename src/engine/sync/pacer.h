@@ -98,7 +98,7 @@ class Pacer {
   CoreScheduler core_scheduler_;
   Grid grid_;
   Duration foresight_;
-  bool has_shared_ports_;
+  Duration longest_rest_;  // For which it spins, in wall time.
   std::vector<Peer> peers_;
   std::optional<QuietHorizon> quiet_;  // The host tree carries only clocks, and a window's grid promises more.
   Duration least_inbound_ = kForever;
@@ -114,7 +114,8 @@ class Pacer {
   Outlook relayed_;
   Stamp stamp_seen_ = 0;
   std::pair<Instant, Stamp> promised_{kNotStarted, 0};
-  bool rests_ = false;  // On that promise, since it last stopped.
+  std::pair<Stamp, WallTime> last_stirring_{};  // When it first rested with that stamp.
+  bool rests_ = false;                          // On that promise, since it last stopped.
   SpinBudget spin_budget_;
   SpinBudget rest_budget_;
   // As of the last horizon().
