@@ -49,9 +49,13 @@ So a flight costs 5.5 ms, and 58% of the path is lateness beyond the least round
 
 We looked for more lookahead in a sender's full uplink, since nothing new can leave it for a while. But each receiver acknowledges through an empty one, and no other host can know where its next packet will go.
 
-## Thrift
-Among 40 hosts, writing to all takes longer than the workers need for a lookahead. A message in mid-round would double the messages and hold up the one that counts. So a relay waits, for as long as its last such
-messages took, before it tells of progress that is still going on, or of less than a lookahead. We did not time this by itself: it was built by arithmetic, from 90 µs of CPU time for each message on real hosts.
+## Thrift, which was taken back
+Among 40 hosts, writing to all takes longer than the workers need for a lookahead. A message in mid-round would double the messages and hold up the one that counts. So in 4fab8254 a relay waited, for as long as its last such
+messages had taken, before it told of progress that was still going on, or of less than a lookahead. It was built by arithmetic, from 90 µs of CPU time for each message on real hosts, and its gain was never timed.
+
+We gave it no timer, since workers call their relay eight times in a lookahead. But a worker may compute for many milliseconds between two calls, and the others then waited for all of that.
+48 guests that compute, behind links of 5 ms on four hosts of one core, went from a slowdown of 1.2 to 1.7. A next try needs the timer, and a measurement on dozens of real hosts.
+The figures from `distant_hosts.py` above were taken with it, and those from real hosts without.
 
 ## Replays
 Three rules were needed.

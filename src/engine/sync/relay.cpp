@@ -25,12 +25,11 @@ Duration stride_for(Duration lookahead, bool are_all_waiting) {
 }  // namespace
 
 Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const PlanLayout& layout, Grid grid,
-             const Replays& replays, std::function<void()> while_stuck, std::function<WallTime()> wall_clock)
+             const Replays& replays, std::function<void()> while_stuck)
     : exchange_(exchange),
       layout_(layout),
       grid_(grid),
       while_stuck_(std::move(while_stuck)),
-      wall_clock_(std::move(wall_clock)),
       host_tree_(exchange, plan, own_host, layout.lookahead, grid),
       peer_by_worker_(plan.workers.size()),
       branch_by_worker_(plan.workers.size(), Way::kNoPeer),
@@ -137,15 +136,10 @@ void Relay::tell_peers(const Send& send) {
   }
 }
 
-bool Relay::is_promise_due(const Snapshot& now) {
+bool Relay::is_promise_due(const Snapshot& now) const {
   const Peer& any = peers_.front();
   const auto [further, is_awaited] = promises_->gain_from_telling(local_);
-  using enum Thrift::Progress;
-  const Thrift::Progress progress = !is_awaited || further < stride_for(least_lookahead_, now.all_waiting) ? kNone
-                                    : !now.all_waiting                                                     ? kGoingOn
-                                    : further < least_lookahead_                                           ? kPart
-                                                                                                           : kWhole;
-  if (thrift_.allows(progress, wall_clock_())) {
+  if (is_awaited && further >= stride_for(least_lookahead_, now.all_waiting)) {
     return true;
   }
   // A stand-in's promises count only once no clock of its is behind the lost host's.
@@ -168,14 +162,9 @@ void Relay::tell_all(const Snapshot& now, const Send& send) {
     }
   }
   std::ranges::sort(order);
-  Duration quickest = kForever;
-  WallTime time = wall_clock_();
   for (const auto& [earliest, peer] : order) {
     tell(*peer, now, send, bookings);
-    const WallTime before = std::exchange(time, wall_clock_());
-    quickest = std::min<Duration>(quickest, time - before);
   }
-  thrift_.note_told(time, quickest * std::ssize(order));
   owes_peers_its_clocks_ = false;
 }
 

@@ -10,7 +10,6 @@
 #include "engine/sync/kept_traffic.h"
 #include "engine/sync/promise_book.h"
 #include "engine/sync/stand_in.h"
-#include "engine/sync/thrift.h"
 #include "network/ghosts.h"
 
 namespace simclock::engine {
@@ -35,8 +34,7 @@ class Relay {
 
   // `while_stuck` is called while a worker's ring is full. It may throw to give up.
   Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const PlanLayout& layout, Grid grid,
-        const Replays& replays, std::function<void()> while_stuck,
-        std::function<WallTime()> wall_clock = WallClock::now);
+        const Replays& replays, std::function<void()> while_stuck);
 
   // Sends whatever is due. Throws ReplayedDifferently.
   void tell_peers(const Send& send);
@@ -107,7 +105,7 @@ class Relay {
   [[nodiscard]] Instant promise_to(const Peer& peer, const Snapshot& now) const;
   [[nodiscard]] bool has_freight(const Peer& peer) const;
   [[nodiscard]] bool is_due(const Peer& peer, const Snapshot& now) const;
-  [[nodiscard]] bool is_promise_due(const Snapshot& now);
+  [[nodiscard]] bool is_promise_due(const Snapshot& now) const;
   void tell_all(const Snapshot& now, const Send& send);
   // Those that it has not been told; gives how many.
   uint64_t add_sightings(Peer& peer);
@@ -151,8 +149,6 @@ class Relay {
   const PlanLayout& layout_;
   Grid grid_;
   std::function<void()> while_stuck_;
-  std::function<WallTime()> wall_clock_;
-  Thrift thrift_;
   HostTree host_tree_;
   std::optional<PromiseBook> promises_;  // If so, all peers are told the same, at the same time.
   std::vector<Peer> peers_;

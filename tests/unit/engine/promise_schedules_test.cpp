@@ -174,9 +174,8 @@ class ToyCluster {
     Host(ToyCluster& cluster, uint32_t host, std::optional<network::CheckpointNumber> replays_from)
         : memory(Exchange::create(cluster.plan_, host, {}, CoreScheduler::Sharing::kByTheHost)),
           exchange(cluster.plan_, host, memory),
-          relay(
-              exchange, cluster.plan_, host, cluster.layout_, Grid(0ns), {[] { return 1 << 28; }, replays_from, kStart},
-              [] {}, [&cluster] { return cluster.time_ += 1us; }) {
+          relay(exchange, cluster.plan_, host, cluster.layout_, Grid(0ns),
+                {[] { return 1 << 28; }, replays_from, kStart}, [] {}) {
       for (const WorkerId worker : exchange.local_workers()) {
         workers.emplace_back(cluster.plan_, cluster.layout_, memory, worker, cluster.mean_gap_);
       }
@@ -239,7 +238,6 @@ class ToyCluster {
   std::map<uint32_t, Host> hosts_;
   std::map<std::pair<uint32_t, uint32_t>, std::deque<Bytes>> links_;
   uint64_t messages_ = 0;
-  WallTime time_;
 };
 
 Plan plan_of_racks(uint32_t racks, uint32_t hosts, uint32_t cores) {
