@@ -16,3 +16,6 @@ impossible there. We first took that for the answer, until the timeouts of 9,999
 **Test.** `conformance.time.coarse_clocks_tick`, which passes on Linux. `conformance.process.filters_and_the_vdso` had asserted that all clocks have one resolution and move at each read. It now compares each with its own call.
 
 **Cost.** Digests change for programs that read those clocks, among them Ceph and, through jemalloc, Redis. Ten OSDs with 1,000 requests a second had not ended after 174 CPU seconds, and now take 78.
+
+**A test that had been lucky.** nginx reads those clocks too, and its example then failed. A reload that ends a worker during a TLS handshake turns that HTTP/2 connection away, and 0.14.0 met the same on one of six other seeds.
+The example's client now tries once more after that error alone. All of twelve seeds pass, two of them by the second try.
