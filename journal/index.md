@@ -5,6 +5,7 @@ This page is written by tools/index-journal.
 ## decisions/cluster
 
 - [A host is its disk, and a rack is never inherited](decisions/cluster/a-host-is-its-disk.md)
+- [A run's age costs nothing](decisions/cluster/a-runs-age.md)
 - [A thousand hosts that only vote](decisions/cluster/a-thousand-voters.md)
 - [What a worker holds](decisions/cluster/a-workers-share.md)
 - [An agent's threads and connections](decisions/cluster/an-agents-threads.md)
@@ -21,10 +22,12 @@ This page is written by tools/index-journal.
 - [Keeping a real store's data on disk](decisions/cluster/files-on-disk.md)
 - [Hosts that come and go](decisions/cluster/hosts-that-come-and-go.md)
 - [Hosts that differ](decisions/cluster/hosts-that-differ.md)
+- [Judging hosts, and what a move costs](decisions/cluster/judging-hosts.md)
 - [How little disk and time a checkpoint can take](decisions/cluster/limits-of-checkpoints.md)
 - [Restoring from a few pieces](decisions/cluster/local-pieces.md)
 - [When to move guests](decisions/cluster/moving-guests.md)
 - [One name for each thing](decisions/cluster/one-name-each.md)
+- [One store of blocks for each host](decisions/cluster/one-store-of-blocks.md)
 - [Where large guests and their copies go](decisions/cluster/placing-large-guests.md)
 - [Usage, and profiles by replay](decisions/cluster/profiling-by-replay.md)
 - [Running the real agent in seeded schedules](decisions/cluster/real-code-in-schedules.md)
@@ -33,6 +36,7 @@ This page is written by tools/index-journal.
 - [Beginning a recovery before it is certain](decisions/cluster/rehearsing-a-recovery.md)
 - [What bulk traffic costs a relay](decisions/cluster/relaying-bulk-traffic.md)
 - [Repeating only what was lost](decisions/cluster/replaying-a-lost-host.md)
+- [Runs that share hosts' memory and disks](decisions/cluster/sharing-room.md)
 - [Telling a hang from a slow step](decisions/cluster/stalls.md)
 - [The time for which the clock stands still](decisions/cluster/standstills.md)
 - [Ten times the lab, and a large store, on real hosts](decisions/cluster/ten-times-on-real-hosts.md)
@@ -47,7 +51,9 @@ This page is written by tools/index-journal.
 - [What it costs to cross between hosts](decisions/engine/between-hosts.md)
 - [Choosing a plan, and predicting it](decisions/engine/choosing-a-plan.md)
 - [Compiling a folder's files together](decisions/engine/compiling-in-units.md)
+- [A copy of the shared ports on every host](decisions/engine/copies-of-ports.md)
 - [Trying for a quarter off the cost of a packet](decisions/engine/cost-of-a-packet.md)
+- [Dealing a data centre's guests, and letting idle workers sleep](decisions/engine/dealing-guests.md)
 - [A few hosts on one machine](decisions/engine/few-local-hosts.md)
 - [The simulator grants horizons](decisions/engine/granting-horizons.md)
 - [Hosts that exchange no packets](decisions/engine/grapevine.md)
@@ -58,14 +64,17 @@ This page is written by tools/index-journal.
 - [Long grants](decisions/engine/long-grants.md)
 - [Pairwise horizons, and offsets without a solver](decisions/engine/pairwise-horizons.md)
 - [Letting an idle core take a busy one's guests](decisions/engine/pools-of-cores.md)
+- [Promises to be quiet between hosts](decisions/engine/promises-between-hosts.md)
 - [Workers with little to do, and microseconds of lookahead](decisions/engine/quiet-promises.md)
 - [Skipping idle time past a silent host](decisions/engine/skipping-past-a-silent-host.md)
 - [What a window buys, against fixed slices](decisions/engine/slice-sizing.md)
 - [Starting wide, and moving to fewer cores](decisions/engine/starting-wide.md)
 - [When a guest is stuck](decisions/engine/stuck-guests.md)
 - [Taking chores off a data centre's critical path](decisions/engine/the-critical-path.md)
+- [The missing time of a store on real hosts](decisions/engine/the-missing-time.md)
 - [How many workers a small host gets](decisions/engine/turns-and-caches.md)
 - [How the workers of one host wait for each other](decisions/engine/waiting-for-each-other.md)
+- [Where corvid-repair's time goes](decisions/engine/where-corvid-repairs-time-goes.md)
 - [Telling a user where the wall time went](decisions/engine/where-the-wall-time-went.md)
 - [Where corvid-wan spends 32 cores](decisions/engine/where-wan-spends-32-cores.md)
 - [Optimising the worker as a whole](decisions/engine/whole-program-optimisation.md)
@@ -94,6 +103,8 @@ This page is written by tools/index-journal.
 
 ## decisions/machine
 
+- [Giving back pages of zeros](decisions/machine/blank-pages.md)
+- [How long bursts stay brief](decisions/machine/brief-bursts.md)
 - [Making translated code, and translating, cheaper](decisions/machine/cheaper-translations.md)
 - [Reaching a cold connection](decisions/machine/cold-connections.md)
 - [Counting the pages that are copied after a fork](decisions/machine/copies-after-a-fork.md)
@@ -122,7 +133,9 @@ This page is written by tools/index-journal.
 - [Translating always](decisions/machine/translating-always.md)
 - [Running `cpu: free` from translations](decisions/machine/translating-free.md)
 - [Prefetching a guest's kernel as it wakes](decisions/machine/waking-a-cold-guest.md)
+- [What a store's work costs the host, and what did not lessen it](decisions/machine/what-a-stores-work-costs.md)
 - [The worker holds the process that gains most by it](decisions/machine/which-process-the-worker-holds.md)
+- [A terabyte's mapping stays in the worker](decisions/machine/yards.md)
 
 ## decisions/network
 
@@ -144,7 +157,9 @@ This page is written by tools/index-journal.
 
 ## decisions/records
 
+- [A report without a replay](decisions/records/a-report-without-a-replay.md)
 - [What `verify` trusts, and how the report reads a run](decisions/records/auditing-records.md)
+- [Guests' files stay on the hosts](decisions/records/files-stay-on-hosts.md)
 - [Packets are coded against their flow's history, across segments](decisions/records/trace-encoding.md)
 
 ## decisions/scenario
@@ -187,6 +202,8 @@ This page is written by tools/index-journal.
 - [A caretaker outbid a `resume`](bugs/cluster/bug-a-caretaker-outbid-a-resume.md)
 - [A checkpoint that was still being written took the room that guests needed](bugs/cluster/bug-a-checkpoint-being-written-took-guests-room.md)
 - [A checkpoint outlived its run](bugs/cluster/bug-a-checkpoint-outlived-its-run.md)
+- [A copied data folder kept its original's rack, and a swap of addresses traded names](bugs/cluster/bug-a-copied-disk-kept-its-rack-and-a-swap-traded-names.md)
+- [A coordinator that was cut off shrank the voters to itself and one other](bugs/cluster/bug-a-cut-off-coordinator-shrank-the-voters.md)
 - [A damaged last copy lost the run](bugs/cluster/bug-a-damaged-last-copy-lost-the-run.md)
 - [A deposed coordinator ended its successor's run](bugs/cluster/bug-a-deposed-coordinator-ended-its-successors-run.md)
 - [A deputy's results filled its host's disk](bugs/cluster/bug-a-deputys-results-filled-its-disk.md)
@@ -274,6 +291,7 @@ This page is written by tools/index-journal.
 - [A checkpoint took the room that guests' files needed](bugs/cluster/bug-checkpoint-takes-the-room-of-files.md)
 - [`collect` called a detached run that had failed "interrupted"](bugs/cluster/bug-collect-called-a-failed-run-interrupted.md)
 - [`collect` called saved what one clerk proved](bugs/cluster/bug-collect-called-saved-what-one-clerk-proved.md)
+- [`collect` calls a lone host's unsaved records lost](bugs/cluster/bug-collect-calls-a-lone-hosts-unsaved-records-lost.md)
 - [`collect` counted copies that had rotted](bugs/cluster/bug-collect-counted-rotten-copies.md)
 - [`collect` called records gone that lay on hosts with another key](bugs/cluster/bug-collect-did-not-name-refusing-hosts.md)
 - [A `collect` that failed midway left a guest with part of its files](bugs/cluster/bug-collect-leaves-half-the-files.md)
@@ -301,7 +319,7 @@ This page is written by tools/index-journal.
 - [One failed read deleted a host's vote and ledger](bugs/cluster/bug-failed-read-deleted-votes.md)
 - [A `resume` that failed could say that less was saved than its folder showed](bugs/cluster/bug-failed-resume-shows-more-than-is-saved.md)
 - [A failed `resume` left a false `copies`, and a killed one its folders](bugs/cluster/bug-failed-resumes-left-claims-and-folders.md)
-- [Four seeds of the storm still fail](bugs/cluster/bug-four-seeds-of-the-storm-still-fail.md)
+- [Four seeds of the storm failed](bugs/cluster/bug-four-seeds-of-the-storm-still-fail.md)
 - [Generated code under `cpu: free` got the host's random numbers](bugs/cluster/bug-generated-code-saw-the-host.md)
 - [Guests were moved for speed as their run ended](bugs/cluster/bug-guests-moved-for-speed-as-the-run-ended.md)
 - [Guests stayed on the spares](bugs/cluster/bug-guests-stayed-on-spares.md)
@@ -506,6 +524,7 @@ This page is written by tools/index-journal.
 
 - [A guest vouched for each of its processes](bugs/kernel/bug-a-guest-vouched-for-its-processes.md)
 - [A relay held any backlog in memory](bugs/kernel/bug-a-relay-held-any-backlog.md)
+- [A sleeping process stayed over its `memory`](bugs/kernel/bug-a-sleeping-process-stayed-over-its-memory.md)
 - [A small guest's mapped files took more of its host than half its memory](bugs/kernel/bug-a-small-guest-took-64-mib-of-cache.md)
 - [A stopped process held up others that shared its file](bugs/kernel/bug-a-stopped-writer-held-up-others.md)
 - [The host's timer cleared a guest's ID flag](bugs/kernel/bug-a-tick-cleared-the-id-flag.md)
@@ -515,6 +534,7 @@ This page is written by tools/index-journal.
 - [A checkpoint just after a fork could change the result](bugs/kernel/bug-checkpoint-finished-a-fork-early.md)
 - [A child process was started without its descriptors](bugs/kernel/bug-child-started-without-its-descriptors.md)
 - [A window that was closed for lack of memory stayed closed when there was memory again](bugs/kernel/bug-closed-window-outlasted-the-lack-of-memory.md)
+- [The coarse clocks were exact, and so Ceph spun](bugs/kernel/bug-coarse-clocks-were-exact.md)
 - [Code that patched its own block ran the old bytes](bugs/kernel/bug-code-ran-its-old-bytes.md)
 - [A call on a cold mapping stayed slow after the disk had recovered](bugs/kernel/bug-cold-mapping-outlasted-a-slow-disk.md)
 - [A `crash` with a `for` never brought back a daemon](bugs/kernel/bug-crashed-daemon-never-came-back.md)
@@ -603,6 +623,7 @@ This page is written by tools/index-journal.
 - [Whether a masked wild load faulted depended on placement](bugs/machine/bug-a-masked-wild-load-depended-on-placement.md)
 - [With `cpu: measured` and `last_printed`, a crash failed the run](bugs/machine/bug-a-pick-was-called-a-different-repeat.md)
 - [A test used an instruction that Intel's CPUs lack](bugs/machine/bug-a-test-used-an-instruction-that-intel-lacks.md)
+- [An empty optional carried another guest's address](bugs/machine/bug-an-empty-optional-carried-another-guests-address.md)
 - [AVX-512's registers were lost or ignored](bugs/machine/bug-avx512-state-was-lost.md)
 - [Cache misses were free at first, and a few scattered lines were priced as memory](bugs/machine/bug-cache-model-misprices-new-and-scattered-data.md)
 - [A loop whose data grew again was charged late](bugs/machine/bug-data-that-grows-again-is-charged-late.md)
@@ -880,6 +901,7 @@ This page is written by tools/index-journal.
 - [An earlier boot spoke for one that was killed](bugs/verdict/bug-earlier-boot-spoke-for-a-later-one.md)
 - [A changed verdict in the summary was believed](bugs/verdict/bug-edited-verdict-was-believed.md)
 - [The run's end cut a child's number](bugs/verdict/bug-end-cut-a-childs-number.md)
+- [An event took a client's report unseen](bugs/verdict/bug-events-took-a-report-unseen.md)
 - [Metrics, tables and readers gave figures from part of their input](bugs/verdict/bug-figures-from-part.md)
 - [Four more ways to overlook a client](bugs/verdict/bug-four-ways-to-overlook-a-client.md)
 - [Under a parent that ignored SIGCHLD, every command failed](bugs/verdict/bug-ignored-sigchld-failed-checks.md)
@@ -1003,6 +1025,7 @@ This page is written by tools/index-journal.
 - [Tests changed in 0.11.0](releases/tests-changed-in-0.11.0.md)
 - [Tests changed in 0.12.0](releases/tests-changed-in-0.12.0.md)
 - [Tests changed in 0.14.0](releases/tests-changed-in-0.14.0.md)
+- [Tests changed in 0.15.0, and the reviews of its parts](releases/tests-changed-in-0.15.0.md)
 - [The tests that were changed for 0.7.0](releases/tests-changed-in-0.7.0.md)
 - [What the fixes since 0.9.0 cost](releases/what-the-fixes-since-0.9.0-cost.md)
 - [Winning back speed](releases/winning-back-speed.md)

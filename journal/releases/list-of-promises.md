@@ -230,7 +230,30 @@ Here the last column is about [the drill](promise-checks.md#0140). *By hand* mea
 | P218 | Root in a VM cannot set, slew or warp a clock, so P1 holds there too. | promises | no |
 | P219 | Every TTL runs out, unless the network has `long_paths`. | scenario | no |
 
+## New in 0.15.0
+
+The model that listed these wrote none of their code. The last column says what checks them, apart from their writers' own tests.
+
+| | promise | source | checked |
+| --- | --- | --- | --- |
+| P220 | Guests' files count as saved once they are on two hosts, whether or not they are in the folder. Only `discard` removes them. | promises | the storm's audit, and the drill for files that reach the folder |
+| P221 | A check's command is inconclusive if the default left out a file of its guests. | checks | no |
+| P222 | Two different blocks are taken for one with a chance of about 2^-127, whatever bytes guests choose. | blocks | by reading |
+| P223 | A fault of one guest's disk leaves other guests' equal blocks alone. | blocks | no |
+| P224 | Hosts remove records only once `copies` folders, on machines of different names, have been checked and synced. | cluster | part: the storm, for one folder |
+| P225 | A run drains a lost host by itself, but never below three hosts, or five with `copies: 3`. | cluster | the storm |
+| P226 | Of the runs that share an agent, only the one that is furthest over its booking gives way. | cluster | no |
+| P227 | A copy of a host's data folder gets no rack that was named for the original. | cluster | the storm |
+
 ## What was weakened
+
+### In 0.15.0
+
+| promise | 0.14.0 | 0.15.0 |
+| --- | --- | --- |
+| Files | The results folder had every file that guests left. | By default it has the smallest 1 GiB, and the hosts have the rest. |
+| Live files | Damage to a host's `scratch/` could not touch saved data. | A live pack is also that host's copy in checkpoints and final files. The other host's copy is separate. |
+| Racks | Both copies of the records lay in different racks. | That still holds on the hosts. The racks of the folders that `free` trusts are not known. |
 
 ### In 0.14.0
 
