@@ -11,6 +11,7 @@
 #include "cluster/detached/host_change.h"
 #include "cluster/protocol/lineage.h"
 #include "cluster/protocol/shelver.h"
+#include "cluster/store/disk.h"
 #include "records/store/folder_tree.h"
 #include "records/store/tape_file.h"
 
