@@ -563,7 +563,9 @@ def spoil_live_file(run, change, pattern="blocks-*/*"):
 def check_recovers(run, plain):
     run.wait()
     assert run.digest == plain.digest and run.everything_guests_left() == plain.everything_guests_left()
-    assert "this host's disk has changed" in run.summary["recoveries"][0]["cause"]
+    # A guest that reads the block finds it, or else the saving of the files that it leaves.
+    cause = run.summary["recoveries"][0]["cause"]
+    assert "this host's disk has changed" in cause or cause.endswith("is cut short or damaged")
 
 
 @pytest.mark.parametrize("use, change", [*((use, in_place) for use in USES), ("left", truncated)])

@@ -269,7 +269,7 @@ TEST_F(Blocks, ThatACopyOfAnEarlierHostsPackHasAreUsedFromThere) {
   }
   second.settle();
   const Saved saved(second, folder_.path / "saved");
-  EXPECT_NEAR(second.store.bytes_on_disk(), 1.5 * first.store.bytes_on_disk(), kMiB / 2);
+  EXPECT_NEAR(second.store.bytes_on_disk(), 1.5 * first.store.bytes_on_disk(), 0.5 * kMiB);
   std::ranges::for_each(copy.packs, [&](const auto& pack) { EXPECT_TRUE(fs::exists(saved.path_of(pack.second))); });
   first.fill(0);
   first.settle();
