@@ -2,6 +2,7 @@
 
 import re
 import signal
+import statistics
 import subprocess
 from pathlib import Path
 
@@ -152,14 +153,18 @@ def test_a_vm_pays_for_strings_whose_data_is_in_memory(simclock):
     script = """
 import ctypes
 room = (ctypes.c_char * (48 << 20))()
-for turn in range(2):
+times = []
+for turn in range(8):
     began = time.monotonic()
     for at in range(0, len(room), 1 << 17):
         ctypes.memset(ctypes.addressof(room) + at, 1, 1 << 17)
-print(time.monotonic() - began)
+    times.append(time.monotonic() - began)
+print(*times[1:])
 """
-    in_vm, in_process = (float(output_of(simclock, python(script, kind))) for kind in ("vm", "process"))
-    assert in_vm == pytest.approx(in_process, rel=0.2)
+    # The first turn faults the pages in. Python's own part of any other is sampled, and so varies by chance.
+    times = [[*map(float, output_of(simclock, python(script, kind)).split())] for kind in ("vm", "process")]
+    in_vm, in_process = map(statistics.median, times)
+    assert in_vm == pytest.approx(in_process, rel=0.1)
 
 
 @pytest.mark.parametrize("name", ["machine/long_strings", "time/cache_misses_take_time"])
