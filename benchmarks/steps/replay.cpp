@@ -67,7 +67,8 @@ Machines machines_of(const RunLog& log) {
 Machines deal_afresh(std::vector<Work>& work, uint32_t hosts, uint32_t cores, Duration lookahead) {
   std::vector<Duration> load;
   uint32_t next_guest = 0;
-  for (auto each = work.rbegin(); each != work.rend(); ++each) {
+  for (auto each = work.end(); each != work.begin();) {
+    --each;
     next_guest = each->guest = each->guest == Work::kNoGuest ? next_guest : each->guest;
     load.resize(std::max<size_t>(load.size(), next_guest + 1));
     load[next_guest] += each->cost;

@@ -436,6 +436,7 @@ void Runner::stop_feeding() {
 void Runner::note_committed(const CheckpointId& checkpoint, const std::vector<StoredFile>& pieces) {
   committed_ = checkpoint.at;
   std::vector<std::string> paths;
+  paths.reserve(pieces.size());
   for (const StoredFile& piece : pieces) {
     paths.push_back(path_inside(store_.folder(), piece.name));
   }

@@ -92,13 +92,13 @@ bool are_kinds_uneven(const std::vector<Row>& parts, size_t count) {
       most[kind] = std::max(most[kind], here);
     }
   }
-  double as_cut = 0;
-  double if_dealt = 0;
+  size_t as_cut = 0;
+  size_t if_dealt = 0;
   for (const auto& [kind, guests] : all) {
     as_cut += most[kind];
     if_dealt += (guests + count - 1) / count;
   }
-  return as_cut > kWorthDealing * if_dealt;
+  return static_cast<double>(as_cut) > kWorthDealing * static_cast<double>(if_dealt);
 }
 
 std::vector<Hand> deal_among_hosts(Row row, const std::vector<double>& capacities) {
