@@ -148,7 +148,7 @@ After a move within one machine, a dealt plan is only as wide as the loads of th
 | --- | --- | --- |
 | test_nginx_reloads_under_load_and_stops | The example's client fetches once more after curl's status 16. | Yes for simclock. The error is nginx's own answer to a reload in a handshake, which 0.14.0 met on another seed. Any other error, or a second one, still fails, and the assertions are the same. |
 | The tests of a spoilt live file | The recovery's cause may also be the saving of final files. | Yes. The digest, the files and a recovery for damage are still required. |
-| test_a_vm_pays_for_strings_whose_data_is_in_memory | It compares the medians of seven turns within 10%, where it compared one turn within 20%. | See below. |
+| test_a_vm_pays_for_strings_whose_data_is_in_memory | It compares the medians of seven turns within 10%, where it compared one turn within 20%. | Yes for what it names: a price that is wrong for such strings is wrong in every turn, and the bound is half as wide. It no longer sees one turn that is far off, as the old one did by chance. This was judged by reading. |
 
 The last one failed on 0.14.0's build too, on a machine that had been set up anew. The process guest's one turn took 4.0 ms against the VM's 3.12. In four variations of the script and seed, its turns took 3.18 to 3.36 ms.
 We take that for a sample that fell by chance, as the known issue "Cache misses" describes, but did not trace it.
