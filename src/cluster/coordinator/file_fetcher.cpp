@@ -35,8 +35,9 @@ class FileFetcher {
   void copy(const ContentId& id, const FileDescriptor& into) {
     std::call_once(has_read_catalogs_, &FileFetcher::read_catalogs, this);
     Session session(*this);
-    const auto [first, end] =
-        std::ranges::equal_range(entries_, id, {}, [](const Listed& each) { return each.entry.id; });
+    const auto id_of = [](const Listed& each) { return each.entry.id; };
+    const auto first = std::ranges::lower_bound(entries_, id, {}, id_of);
+    const auto end = std::ranges::upper_bound(entries_, id, {}, id_of);
     // An abandoned epoch's catalog may have it too.
     const auto is_copied_by = [&](const Listed& listed) { return copy_listed(session, listed, into); };
     const auto is_sent_from = [&](const Copy& source) { return copy_sent(session, source, id, into); };

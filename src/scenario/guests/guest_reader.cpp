@@ -149,7 +149,7 @@ Keep read_keep(const Field& guest) {
   }
   for (const Field& item : field->items()) {
     std::string pattern = item.text();
-    item.blame([&] { Budget::spend(sizeof pattern + pattern.size()); });
+    item.blame([&] { Budget::spend(sizeof(std::string) + pattern.size()); });
     if (!field->is_list() && pattern.find_first_of("*?[./") == std::string::npos) {
       item.fail(fmt::format("expected all, none or a list of patterns; for the file or folder, write [{}]", pattern));
     }
