@@ -21,7 +21,10 @@ took no account of VMs, and never gathered idle guests. On eight real hosts, cor
 Weighing readings by their virtual time was not enough. The mean now gives only the guests' shares, and the last reading the total.
 
 **No plan helps corvid-wan much.** Its loaded slowdown on eight hosts was 3.5, and 6.1 with two busy loops on each core of one. Their capacity allows 3.8. But seven hosts, with two metros on one, gave 4.6, and seven with the metros
-cut evenly gave 16, at a lookahead of 1 ms. The balancer stayed, since it reckoned the gain at about a quarter and other hosts kept slowing down too. That target is missed, and we did not time it again after the fix above.
+cut evenly gave 16, at a lookahead of 1 ms. The balancer stayed, since it reckoned the gain at about a quarter and other hosts kept slowing down too. That target is missed.
+
+After the fix above, one more run on other hosts did move, in its first virtual second. It left the slow host and two others, and had a slowdown of 6, and then of 20 and more while one of the five that it kept held the clock.
+So the move gained nothing. It was decided by readings of the start, in which sound hosts often look slow. Left to try: asking a host to be slow in several readings before a plan leaves it out.
 
 ## Figures
 
@@ -34,7 +37,11 @@ Four hosts of one core had 48 guests that compute, and another host was made fiv
 | 10 s | 0.14.0 | 1.31 | 1.64 | 2.93 | 1.79 | Three moves in ten periods |
 | 10 s | 6206bdcb | 1.71 | 2.14 | 2.48 | 1.16 | 6, and then 1 to 4 |
 
-The later build was slower when undisturbed, for a reason between hosts that came after fca5a22d. That flatters its ratios, since fewer hosts wait less. The changes were not timed one by one.
+The later build was slower when undisturbed, since relays then held partial progress back; 20c91a57 took that out. That flatters its ratios, since fewer hosts wait less. The changes were not timed one by one.
+
+## What is still wrong
+
+Forwarding counts as busy time without work. So a host with far more shared ports than its peers may be taken for a slow one. That was found by reading, and we have not seen it happen.
 
 ## What failed
 

@@ -71,3 +71,15 @@ The whole mesh had a slowdown of 0.49 on one of these hosts, which is what `auto
 ## The third question
 
 Written before the third cluster. **How do the eight-host rows of the targets stand once all the work between hosts is in?** The two builds take turns on the same hosts.
+
+Each figure is one run. The build was 6206bdcb, without link-time optimisation, and still had a rule that held partial progress back, which was taken out afterwards.
+
+| Spread on eight hosts | 0.14.0 | 6206bdcb | Gain | Target |
+| --- | --- | --- | --- | --- |
+| The mesh's first 2 s | 28.3 s | 15.2 s | 1.9 | 2: missed |
+| The mesh from 4 to 7.5 s, once it is whole | 29.2 s | 13.6 s | 2.1 | 2: met |
+| The mesh's first 7.5 s | 130 s | 86 s | 1.5 | |
+| Ceph's first second | 78 s | 53 s | 1.5 | |
+| Ceph's first 2 s | 135 s | 104 s, with one move | 1.3 | 2: missed |
+
+Neither was run to its end, which would take over half an hour for Ceph. The three clusters and the large machine took 57 core-hours.
