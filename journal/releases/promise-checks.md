@@ -538,3 +538,9 @@ tests/drill/run records --seeds 53001..53012 --steps 4 --jobs 6 --set '{"racks":
 ### After the last fixes
 
 On the released code, the shared check of promises passed on all 60 of the seeds 71001 to 71060. The drill found no breach in the seeds 54001 to 54012, with the flags above.
+
+## 0.15.0
+
+A model that wrote none of the cluster's changes ran the shared check of promises on 226a5664, beside the whole test suite. It began with seed 72001, and was stopped for lack of time after 32 of 60 trials, which had all passed.
+One fix came after it, in [how a coordinator dismisses a host](../bugs/cluster/bug-a-cut-off-coordinator-shrank-the-voters.md).
+That check knows nothing of `free`, of hosts that drain themselves, or of files that stay on the hosts. The drill ran only in its three short trials, and the shared cases were not all run again.

@@ -4,7 +4,10 @@
 
 **Cause:** it gave up `host0` first, and proposed the voters `host1` and `host2` without an election, as it may for a host without guests. `host2` accepted that once the cut had healed. `host1` breaks the tie of those two.
 
-**Fix:** a coordinator dismisses a host in that way only while it has lately heard a majority of the others. Otherwise it calls an election, which proposes nothing until a majority has answered.
+**Fix:** a coordinator dismisses a silent host in that way only while it has lately heard a majority of the others. Otherwise it calls an election, which proposes nothing until a majority has answered.
+
+The rule first applied to closed connections too. A host that kept restarting then cost an election whenever a sound host's beats were late, and a run with no room for checkpoints never ended.
+`RoomSchedules.AHostThatFailsWheneverItIsTakenBackDoesNotKeepTheRunAtItsStart` caught that.
 
 **Test:** `Takeovers.NeedNoHostMoreAfterACoordinatorHasLostItsMajority`.
 

@@ -365,7 +365,9 @@ void Leader::leave_out(const LeaveOut& decision, bool was_plain) {
     if (!has_led() && was_plain && !roster_.of(host).went_silent) {
       called_again_.try_emplace(host, now_ + kTimeToCallAgain);
     }
-  } else if (driver_ && driver_->can_dismiss(host) && driver_->hears_quorum_without(host, now_)) {
+  } else if (driver_ && driver_->can_dismiss(host) &&
+             (!roster_.of(host).went_silent || driver_->hears_quorum_without(host, now_))) {
+    // Only a silence can mean that this coordinator is the one that is cut off.
     recoveries_.resumed_from(recoveries_.high_water(), 0);
     driver_->dismiss(host, now_);
   } else {
