@@ -12,9 +12,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 from experiment import LOADED_FROM, ROOT, Figures, Options, Results, experiment, setting
+from guest_kinds import guest_kinds
 from irregular_graph import write_irregular_graph
 from memory import Sample, sample_until
 from native_twins import copies, postgresql, twins_folder, zookeeper
+from readers import readers
 from stragglers import crowded_host, hot_servers, straggler
 
 
@@ -62,6 +64,11 @@ def wan(options: Options) -> Figures:
 
 def dc(options: Options) -> Figures:
     return corvid("corvid/dc.yaml", options)
+
+
+def vms(options: Options) -> Figures:
+    """Needs `simclock build-vm-kernel`."""
+    return corvid("corvid/vms.yaml", options)
 
 
 def store(options: Options) -> Figures:
@@ -272,7 +279,7 @@ TARGETS = (hello, wan, dc, store, mesh, pairs, incast, trace_cost, checkpoint_co
 TWINS = (zookeeper, postgresql, copies)
 BREADTH = (crowded_host, hot_servers, wan_windows, dc_windows, ten_cells, irregular, link_failures, idle, bulk, hour)
 BENCHMARKS: dict[str, Callable[[Options], Figures]] = {
-    benchmark.__name__: benchmark for benchmark in (*TARGETS, *TWINS, *BREADTH, ceph, repair)
+    benchmark.__name__: benchmark for benchmark in (*TARGETS, *TWINS, *BREADTH, ceph, repair, vms, guest_kinds, readers)
 }
 
 

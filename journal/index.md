@@ -10,6 +10,7 @@ This page is written by tools/index-journal.
 - [What a worker holds](decisions/cluster/a-workers-share.md)
 - [An agent's threads and connections](decisions/cluster/an-agents-threads.md)
 - [`resume` starts from a bookmark](decisions/cluster/bookmarks.md)
+- [Checkpoints that borrow their pages from the store of blocks](decisions/cluster/borrowing-pages.md)
 - [A large store through faults, on real hosts](decisions/cluster/ceph-on-real-hosts.md)
 - [Making a checkpoint cheap enough to take every few seconds](decisions/cluster/cheaper-checkpoints.md)
 - [Checking the promises from outside](decisions/cluster/checking-from-outside.md)
@@ -17,6 +18,7 @@ This page is written by tools/index-journal.
 - [Checkpoints that cost what changed](decisions/cluster/checkpoints-of-what-changed.md)
 - [Seven clerks sync most ledgers](decisions/cluster/clerks.md)
 - [Records are committed on two hosts, and recovery is repetition](decisions/cluster/commit-and-recovery.md)
+- [corvid-repair on forty hosts](decisions/cluster/corvid-repair-on-forty-hosts.md)
 - [A run that needs no machine](decisions/cluster/detached-runs.md)
 - [Files by content](decisions/cluster/files-by-content.md)
 - [Keeping a real store's data on disk](decisions/cluster/files-on-disk.md)
@@ -25,6 +27,7 @@ This page is written by tools/index-journal.
 - [Judging hosts, and what a move costs](decisions/cluster/judging-hosts.md)
 - [How little disk and time a checkpoint can take](decisions/cluster/limits-of-checkpoints.md)
 - [Restoring from a few pieces](decisions/cluster/local-pieces.md)
+- [Moving guests while the rest run](decisions/cluster/moves-while-the-rest-run.md)
 - [When to move guests](decisions/cluster/moving-guests.md)
 - [One name for each thing](decisions/cluster/one-name-each.md)
 - [One store of blocks for each host](decisions/cluster/one-store-of-blocks.md)
@@ -40,10 +43,13 @@ This page is written by tools/index-journal.
 - [Telling a hang from a slow step](decisions/cluster/stalls.md)
 - [The time for which the clock stands still](decisions/cluster/standstills.md)
 - [Ten times the lab, and a large store, on real hosts](decisions/cluster/ten-times-on-real-hosts.md)
+- [The balancer on real hosts](decisions/cluster/the-balancer-on-real-hosts.md)
+- [What it costs to write files and leave them](decisions/cluster/the-cost-of-leaving-files.md)
 - [The drill](decisions/cluster/the-drill.md)
 - [The ledger as the only truth about a run](decisions/cluster/the-ledger-as-the-only-truth.md)
 - [One storm for every fault and command](decisions/cluster/the-storm.md)
 - [Three old doubts about the cluster](decisions/cluster/three-old-doubts.md)
+- [Twins of inputs](decisions/cluster/twins-of-inputs.md)
 - [When disks forget](decisions/cluster/two-histories.md)
 
 ## decisions/engine
@@ -52,12 +58,14 @@ This page is written by tools/index-journal.
 - [Choosing a plan, and predicting it](decisions/engine/choosing-a-plan.md)
 - [Compiling a folder's files together](decisions/engine/compiling-in-units.md)
 - [A copy of the shared ports on every host](decisions/engine/copies-of-ports.md)
+- [Looking for corvid-dc's loss, and telling a hypervisor from a stranger](decisions/engine/corvid-dcs-loss-and-hypervisors.md)
 - [Trying for a quarter off the cost of a packet](decisions/engine/cost-of-a-packet.md)
 - [Dealing a data centre's guests, and letting idle workers sleep](decisions/engine/dealing-guests.md)
 - [A few hosts on one machine](decisions/engine/few-local-hosts.md)
 - [The simulator grants horizons](decisions/engine/granting-horizons.md)
 - [Hosts that exchange no packets](decisions/engine/grapevine.md)
 - [The guest's kernel is a loop with no stack](decisions/engine/guest-kernel-loop.md)
+- [Idle workers' cores, and what stands in the way of faster steps](decisions/engine/idle-cores.md)
 - [A million full packets at once](decisions/engine/incast.md)
 - [Keeping 32 cores busy](decisions/engine/keeping-32-cores-busy.md)
 - [Leaving a stranger's core](decisions/engine/leaving-a-strangers-core.md)
@@ -103,6 +111,7 @@ This page is written by tools/index-journal.
 
 ## decisions/machine
 
+- [A store in Rust that is charged too little](decisions/machine/a-store-in-rust.md)
 - [Giving back pages of zeros](decisions/machine/blank-pages.md)
 - [How long bursts stay brief](decisions/machine/brief-bursts.md)
 - [Making translated code, and translating, cheaper](decisions/machine/cheaper-translations.md)
@@ -130,6 +139,7 @@ This page is written by tools/index-journal.
 - [Spacing the slots](decisions/machine/spacing-slots.md)
 - [Instructions that tell of the host](decisions/machine/telltales.md)
 - [Three prices that stay wrong](decisions/machine/three-prices-that-stay-wrong.md)
+- [Translating ahead what other workers have needed](decisions/machine/translating-ahead.md)
 - [Translating always](decisions/machine/translating-always.md)
 - [Running `cpu: free` from translations](decisions/machine/translating-free.md)
 - [Prefetching a guest's kernel as it wakes](decisions/machine/waking-a-cold-guest.md)
@@ -142,6 +152,7 @@ This page is written by tools/index-journal.
 - [Traffic with no guests, and hops with no records](decisions/network/background-and-hops.md)
 - [Background traffic carries its spacing](decisions/network/carrying-the-spacing.md)
 - [TCP's timers: near ones are exact, distant ones are lazy](decisions/network/connection-timers.md)
+- [Further cards](decisions/network/further-cards.md)
 - [The sockets around TCP](decisions/network/guest-sockets.md)
 - [Ports hold the packets that an event may reach](decisions/network/holding-packets.md)
 - [Packets that hold their payloads](decisions/network/holding-payloads.md)
@@ -160,6 +171,7 @@ This page is written by tools/index-journal.
 - [A report without a replay](decisions/records/a-report-without-a-replay.md)
 - [What `verify` trusts, and how the report reads a run](decisions/records/auditing-records.md)
 - [Guests' files stay on the hosts](decisions/records/files-stay-on-hosts.md)
+- [Replaying stretches of a trace side by side](decisions/records/hops-in-stretches.md)
 - [Packets are coded against their flow's history, across segments](decisions/records/trace-encoding.md)
 
 ## decisions/scenario
@@ -173,13 +185,21 @@ This page is written by tools/index-journal.
 - [Racks, switches and ports as the targets of events](decisions/scenario/racks-switches-and-ports.md)
 - [Reading scenarios](decisions/scenario/reading-scenarios.md)
 - [Names and mounts of a Compose project](decisions/scenario/services-as-containers.md)
+- [Running Antithesis's test commands](decisions/scenario/test-commands.md)
 - [Compose files are translated into scenarios](decisions/scenario/translating-compose.md)
 - [A new image, command or disk](decisions/scenario/upgrading-a-guest.md)
 - [Which warnings excuse a wrong result?](decisions/scenario/warnings-that-excuse.md)
 
+## decisions/search
+
+- [Drawing faults, and aiming them](decisions/search/drawing-faults.md)
+- [Stopping a thread at any instruction](decisions/search/stopping-threads.md)
+
 ## decisions/study
 
 - [Many short runs from one state](decisions/study/cheap-branches.md)
+- [Keeping and explaining a failure](decisions/study/explaining-a-failure.md)
+- [Figures from a study](decisions/study/figures-from-a-study.md)
 - [A warm-up that is run once](decisions/study/shared-warm-ups.md)
 
 ## decisions/verdict
@@ -192,12 +212,15 @@ This page is written by tools/index-journal.
 
 ## decisions/vm
 
+- [Checkpoints of VMs](decisions/vm/checkpoints-of-vms.md)
 - [`fio` starts slowly in a VM](decisions/vm/fio-starts-slowly-in-a-vm.md)
 - [Public test suites in a process guest, beside a VM](decisions/vm/suites-beside-a-vm.md)
 - [VMs: our own devices instead of vhost-user](decisions/vm/vm-board.md)
+- [VMs without `ptrace`](decisions/vm/vms-without-ptrace.md)
 
 ## bugs/cluster
 
+- [A moved host's old disk hid its new one](bugs/cluster/a-moved-hosts-old-disk-hid-its-new-one.md)
 - [A `cp -al` backup went on changing with its run](bugs/cluster/bug-a-backup-of-hard-links-went-on-changing.md)
 - [A caretaker outbid a `resume`](bugs/cluster/bug-a-caretaker-outbid-a-resume.md)
 - [A checkpoint that was still being written took the room that guests needed](bugs/cluster/bug-a-checkpoint-being-written-took-guests-room.md)
@@ -291,7 +314,7 @@ This page is written by tools/index-journal.
 - [A checkpoint took the room that guests' files needed](bugs/cluster/bug-checkpoint-takes-the-room-of-files.md)
 - [`collect` called a detached run that had failed "interrupted"](bugs/cluster/bug-collect-called-a-failed-run-interrupted.md)
 - [`collect` called saved what one clerk proved](bugs/cluster/bug-collect-called-saved-what-one-clerk-proved.md)
-- [`collect` calls a lone host's unsaved records lost](bugs/cluster/bug-collect-calls-a-lone-hosts-unsaved-records-lost.md)
+- [`collect` called a lone host's unsaved records lost](bugs/cluster/bug-collect-calls-a-lone-hosts-unsaved-records-lost.md)
 - [`collect` counted copies that had rotted](bugs/cluster/bug-collect-counted-rotten-copies.md)
 - [`collect` called records gone that lay on hosts with another key](bugs/cluster/bug-collect-did-not-name-refusing-hosts.md)
 - [A `collect` that failed midway left a guest with part of its files](bugs/cluster/bug-collect-leaves-half-the-files.md)
@@ -385,6 +408,8 @@ This page is written by tools/index-journal.
 - [One host whose workers always stalled held the run for ever longer](bugs/cluster/bug-stalling-host-held-the-run.md)
 - [Stop called a running run not running](bugs/cluster/bug-stop-called-a-running-run-not-running.md)
 - [Stop waited for a run that had been resumed](bugs/cluster/bug-stop-waited-for-the-next-term.md)
+- [The storm's audit blamed `attach` for output that a power loss had taken](bugs/cluster/bug-the-audit-blamed-attach-for-a-power-loss.md)
+- [The storm's audit knew a rotten file by only one of its names](bugs/cluster/bug-the-audit-knew-a-rotten-file-by-one-name.md)
 - [The seeded schedules misjudged three things](bugs/cluster/bug-the-storm-misjudged-three-things.md)
 - [With `copies: 3`, three voters saved on two disks after a cut](bugs/cluster/bug-three-voters-saved-on-two.md)
 - [Tight disks cost more speed and checkpoints than they needed](bugs/cluster/bug-tight-disks-cost-speed-and-checkpoints.md)
@@ -393,11 +418,14 @@ This page is written by tools/index-journal.
 - [`--until` could lie before the state of `--from`](bugs/cluster/bug-until-before-the-state.md)
 - [A `resume` that reached no host made `verify` fail](bugs/cluster/bug-verify-fails-after-a-resume-without-hosts.md)
 - [A run or a command waited for minutes](bugs/cluster/bug-waits-without-end.md)
+- [The storm's cluster file went stale](bugs/cluster/the-storms-cluster-file-went-stale.md)
 
 ## bugs/engine
 
 - [A worker's death was taken for a cut](bugs/engine/bug-a-dead-worker-was-taken-for-a-cut.md)
 - [A fast plan kept guests on a disk that was filling](bugs/engine/bug-a-fast-plan-kept-a-disk-full.md)
+- [A lost host ran on past its stand-in's feed](bugs/engine/bug-a-lost-host-ran-on-past-its-feed.md)
+- [A released worker ran on an old permit](bugs/engine/bug-a-released-worker-ran-on-an-old-permit.md)
 - [A busy worker was taken for a cut link](bugs/engine/bug-busy-worker-looked-like-a-cut.md)
 - [`core_at` changed the run](bugs/engine/bug-core-at-changed-the-run.md)
 - [A host whose disk hung kept its workers after the run had left it](bugs/engine/bug-hung-disk-keeps-its-workers.md)
@@ -727,6 +755,7 @@ This page is written by tools/index-journal.
 
 ## bugs/records
 
+- [A broken line lingered in a hash](bugs/records/bug-a-broken-line-lingered-in-a-hash.md)
 - [A command outlived a crash, and was listed when it had not run](bugs/records/bug-a-command-outlived-a-crash-in-a-pause.md)
 - [A link's use in the last interval was too low, and its `ecn` was not kept](bugs/records/bug-a-links-last-interval-and-its-ecn.md)
 - [A name moved while another kill still held its guest](bugs/records/bug-a-name-moved-while-another-kill-held-its-guest.md)
@@ -828,6 +857,7 @@ This page is written by tools/index-journal.
 - [Events of one instant were listed out of order, and drawn clock steps were refused](bugs/scenario/bug-small-faults-of-listed-and-drawn-events.md)
 - [An SBOM or a second build made a sound layout ambiguous](bugs/scenario/bug-sound-oci-index-refused.md)
 - [A rebuilt image ran as its old build](bugs/scenario/bug-stale-image-ran.md)
+- [Test commands had not met their neighbours](bugs/scenario/bug-test-commands-had-not-met-their-neighbours.md)
 - [A tiny bandwidth held a link long after its event](bugs/scenario/bug-tiny-bandwidth-outlasted-its-event.md)
 - [A shared warm-up could hold another run's link event](bugs/scenario/bug-warm-up-holds-another-runs-event.md)
 
@@ -880,10 +910,12 @@ This page is written by tools/index-journal.
 
 ## bugs/tests
 
+- [A starved host was lost before the killed one](bugs/tests/bug-a-starved-host-was-lost-before-the-killed-one.md)
 - [An updated Debian could not build simclock](bugs/tests/bug-an-updated-debian-could-not-build.md)
 - [A test waited 300 s for a library that was not built](bugs/tests/bug-test-waited-for-a-library-that-was-not-built.md)
 - [Tests shared the folder that pytest was started in](bugs/tests/bug-tests-shared-the-folder-they-were-started-in.md)
 - [Tests failed, or passed without their fault, when a run ended before it](bugs/tests/bug-tests-whose-runs-end-before-the-fault.md)
+- [The end-to-end tests failed on Debian 13](bugs/tests/bug-the-end-to-end-tests-failed-on-debian-13.md)
 - [Two comparisons with Linux passed by luck](bugs/tests/bug-two-comparisons-with-linux-passed-by-luck.md)
 
 ## bugs/verdict
@@ -925,6 +957,7 @@ This page is written by tools/index-journal.
 
 ## bugs/vm
 
+- [A restored VM read another worker's page](bugs/vm/bug-a-restored-vm-read-another-workers-page.md)
 - [A second place hid a VM's folder from the results](bugs/vm/bug-a-second-place-hid-a-folder-from-the-results.md)
 - [A VM could not open its output to read as well](bugs/vm/bug-a-vm-could-not-open-its-output-to-read.md)
 - [A VM did not resolve a name with a final dot](bugs/vm/bug-a-vm-knew-no-final-dot.md)
@@ -1015,6 +1048,7 @@ This page is written by tools/index-journal.
 - [The dropped promises, and the manual's contradictions](releases/dropped-promises-and-contradictions.md)
 - [The figures of 0.3.0 and 0.7.0](releases/earlier-figures.md)
 - [The speed and memory of single parts, up to 0.8.0](releases/figures-of-parts.md)
+- [Figures up to 0.13.0](releases/figures-up-to-0.13.0.md)
 - [What 0.13.0 left undone](releases/left-undone-at-0.13.0.md)
 - [The list of promises](releases/list-of-promises.md)
 - [Loosened checks, judged against their first forms](releases/loosened-checks-judged.md)
@@ -1026,6 +1060,7 @@ This page is written by tools/index-journal.
 - [Tests changed in 0.12.0](releases/tests-changed-in-0.12.0.md)
 - [Tests changed in 0.14.0](releases/tests-changed-in-0.14.0.md)
 - [Tests changed in 0.15.0, and the reviews of its parts](releases/tests-changed-in-0.15.0.md)
+- [Tests changed in 0.16.0](releases/tests-changed-in-0.16.0.md)
 - [The tests that were changed for 0.7.0](releases/tests-changed-in-0.7.0.md)
 - [What the fixes since 0.9.0 cost](releases/what-the-fixes-since-0.9.0-cost.md)
 - [Winning back speed](releases/winning-back-speed.md)

@@ -11,8 +11,9 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
@@ -28,6 +29,7 @@ SECONDS_AT_A_RATE = 1
 SECONDS_SATURATED = 2
 SECONDS_TO_START = 12
 PATIENCE = 60
+CALIBRATIONS = 3
 GUEST_PORT = 7000
 TICKS = os.sysconf("SC_CLK_TCK")
 PATH = "/usr/local/bin:/usr/bin:/bin"
@@ -64,6 +66,26 @@ def read_cases() -> list[Case]:
         for name, server in servers.items()
         for what, words in server["requests"].items()
     ]
+
+
+def cycle_of(profile: str) -> float:
+    return float(yaml.safe_load(profile)["cycle"].removesuffix("ns"))
+
+
+@contextmanager
+def profile_to_compare(given: Path | None) -> Iterator[Path]:
+    """Another machine's prices would show how the machines differ, and not how far the model is off."""
+    if given:
+        yield given.resolve()
+        return
+    texts = [subprocess.check_output([BUILD / "bin/simclock", "calibrate"], text=True) for _ in range(CALIBRATIONS)]
+    # The median counts: a calibration is so short that it can fall in a lull of other work, as a native run cannot.
+    texts.sort(key=cycle_of)
+    print(f"Calibrated a cycle as {', '.join(str(cycle_of(text)) for text in texts)} ns.", file=sys.stderr)
+    with tempfile.TemporaryDirectory() as folder:
+        profile = Path(folder, "profile.yaml")
+        profile.write_text(texts[CALIBRATIONS // 2])
+        yield profile
 
 
 def outcome_of(lines: list[str], user_ticks: int, system_ticks: int) -> Outcome:
@@ -221,7 +243,7 @@ def plot(pairs: dict[str, tuple[Outcome, Outcome]], file: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("only", nargs="*", help="run only the cases whose names contain one of these")
-    parser.add_argument("--profile", type=Path, help="instead of the built-in one")
+    parser.add_argument("--profile", type=Path, help="instead of calibrating this machine")
     parser.add_argument("--repeats", type=int, default=3, help="native runs of each case, of which the quickest counts")
     parser.add_argument("--jobs", type=int, default=1, help="runs at once")
     parser.add_argument("--native", type=Path, help="a file that keeps the native figures from one run for the next")
@@ -237,8 +259,8 @@ def main() -> None:
         runs = [run_natively(case, cores[(2 * number + repeat) % len(cores)]) for repeat in range(options.repeats)]
         return min(runs, key=lambda run: run.service_us)
 
-    cpu = {"profile": str(options.profile.resolve())} if options.profile else {"model": "modelled"}
-    with ThreadPoolExecutor(options.jobs) as pool:
+    with profile_to_compare(options.profile) as profile, ThreadPoolExecutor(options.jobs) as pool:
+        cpu = {"profile": str(profile)}
         natives = {case.name: outcome for case, outcome in zip(cases, pool.map(native, range(len(cases)), cases))}
         if options.native:
             options.native.write_text(json.dumps(kept | {name: asdict(outcome) for name, outcome in natives.items()}))

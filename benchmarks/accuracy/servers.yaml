@@ -64,3 +64,13 @@ ZooKeeper:
   requests:
     reads: [zookeeper, get]
     writes: [zookeeper, set]
+
+nginx:
+  start: |
+    for kind in client_body proxy fastcgi uwsgi scgi; do folders="$folders ${kind}_temp_path $PWD/$kind;"; done
+    echo "daemon off; master_process off; pid $PWD/pid; events {}
+      http { $folders access_log $PWD/log; keepalive_requests 100000000; server { listen $ADDRESS:$PORT; return 200 '{}'; } }" >nginx.conf
+    exec /usr/sbin/nginx -e stderr -c $PWD/nginx.conf
+  connections: 32
+  requests:
+    a logged reply: [http, /, "{}"]

@@ -245,7 +245,65 @@ The model that listed these wrote none of their code. The last column says what 
 | P226 | Of the runs that share an agent, only the one that is furthest over its booking gives way. | cluster | no |
 | P227 | A copy of a host's data folder gets no rack that was named for the original. | cluster | the storm |
 
+## New in 0.16.0
+
+The model that listed these wrote none of their code, but for [its mends](promise-checks.md#0160) of P247 and P252. The last column says what checks them, apart from their writers' own tests.
+
+| | promise | source | checked |
+| --- | --- | --- | --- |
+| P228 | A move, a drain or an addition repeats no work. It restarts no worker of a host that stays, provided that virtual time has advanced since the last move or recovery, and that each host has room for its arriving guests beside its present ones. | cluster, moves | part: the drill, for the result and not for the work |
+| P229 | When hosts are lost together, only their own guests are repeated, unless the run has `cpu: measured` or a replay cannot be made. | moves, recovery | part: etcd through a lost rack, by the summary's count |
+| P230 | Two different files that guests leave, or two pages of their memory, are never taken for one, whatever bytes guests choose. | blocks | no |
+| P231 | No block is freed while a file or a checkpoint refers to it. So memory that a checkpoint has borrowed comes back right after its file is rewritten. | blocks, checkpoints | the drill's extras, in both kinds |
+| P232 | An ended run's files get their copies again after a host is lost, while a majority of agents of its build is left. | cluster, known-issues | no |
+| P233 | `free` checks all that its folder archives, and refuses if any of it is lost. | cluster | no |
+| P234 | If a host that went on alone is lost, `collect` gets all that was saved, and calls nothing lost that never was. | promises | by reading |
+| P235 | A VM is restored from its last checkpoint, or from a saved state, to the digest and files of an undisturbed one. | vm-guests | the drill's extras, and etcd |
+| P236 | A drifting VM's clocks follow the arithmetic through changes, pauses and kills, and its disk keeps true time. | vm-guests | no |
+| P237 | A VM's program cannot read or write its kernel, unless it is single-stepped. | limits | no |
+| P238 | A host that refuses `ptrace` gives a VM the same result, but for a debugger's hardware watchpoints. | vm-guests | no |
+| P239 | A packet's destination address alone chooses its cards. A full or failed card holds up no other. | guest-network | part: results through hosts' faults, and a router's and a partition's reach |
+| P240 | A metric whose file, command or span is missing is `null`, and passes no check. | checks | no |
+| P241 | `judge` changes nothing in the folder, and gives what the run itself would have. | checks | part: a count of etcd's answers, and the status |
+| P242 | A group's interval is Student's, over its completed runs whose figure is not `null`. Runs that missed an event are another group. | studies | no |
+| P243 | A `reseed` changes nothing before its instant, and all the listed chance after it. | events | part: it keeps the digest through hosts' faults |
+| P244 | `faults` keeps within its keys, and the events that it prints give the same digest. | faults | part: it keeps the digest through hosts' faults |
+| P245 | An `upon` strikes at that very call or packet, before the program does more. Strikes and stalls depend on no host, checkpoint or saved state. | faults | part: the second sentence |
+| P246 | Runs that differ only in a late command's arguments or environment share the time before it, and each has the digest that it has alone. | studies | no |
+| P247 | `replay` exits with 0 only if the digest and the run's end are the same, whatever has become of the files that were sent. It never changes the folder. | explaining | the drill's extras, etcd, and by hand |
+| P248 | `at` shows a guest of either kind as it was, and fails if an earlier whole interval differs. It never changes the folder. | explaining | the drill's extras, etcd, and by hand |
+| P249 | `explain` never takes an inconclusive run for the failure, and `--cores` and `--jobs` change neither its answer nor that of `shrink`. | explaining, studies | by reading |
+| P250 | If the first schedule fails in at least 4 of 16 nearby runs, the answer of `shrink` fails in two thirds as many. | studies | by reading |
+| P251 | Test commands keep Antithesis's rules across guests, and no fault holds in a quiet spell. | test-commands | by reading |
+| P252 | A run whose test commands could not test does not pass: a driver must start, and the last command must run to its end. In a study, one run is enough. | test-commands | by hand |
+| P253 | `trace --format hops` gives the same on any number of cores. | analysis | no |
+
+Another model listed the rest, and wrote none of their code. It checked each only by reading, so the last column names their writers' tests.
+
+| | promise | source | checked |
+| --- | --- | --- | --- |
+| P254 | If a twin with the same XXH3 sums replaces a large file or an image, no later run, host or `collect` takes it for the original. A scenario with two such twins is refused. This does not hold for a run that an earlier release began, or for programs that guests take from their hosts. | commits, known-issues | `files/test_crafted_inputs.py`, and `StoreErrors.ASentFileIsKeptOnlyIfItHasTheRunsStrongId` |
+| P255 | `judge` keeps the check `test-commands`, and refuses an `--out` inside the folder that it judges. | checks, test-commands | `compose/test_test_commands.py`, `studies/test_judging_again.py` |
+| P256 | Beside test commands, a VM's report of its set-up is heard, and its assertions are judged. | test-commands | `compose/test_test_commands.py` |
+| P257 | A fault that chooses guests by their router spares `simclock-tests`, and `faults.among` refuses that name. | test-commands | `compose/test_test_commands.py` |
+| P258 | Test commands, drawn and aimed faults, a reseed, second cards and a VM together keep their digest through a saved state, a drain, an addition and lost workers. | promises | `recovery/test_features_together.py`, for one seed |
+| P259 | A worker that takes on a new plan stands exactly at the checkpoint from which that plan begins. | moves | workers, in every run; `AHeldWorker.KeepsToAPermitThatWasCutBackBeforeItsRelease` |
+| P260 | P229 holds even if a lost host still runs and the loss comes in a long idle stretch. | recovery | `AStandIn.*`, `AHostThatHasAStandIn.*`, `SparseHosts.*` |
+| P261 | A study's chart over time marks each mean that leaves out a run, and gives it no band. Faults at fixed times keep the clock of `logs`. | studies | `results/test_report.py` |
+| P262 | `explain` lists a guest's fault that has ended apart from those in force. `shrink` gives the seed and the reason of the first five nearby runs that did not pass for another reason. | explaining | `studies/test_explaining.py` |
+| P263 | `check` counts each event once, however many guests it strikes. | commands | `results/test_commands.py` |
+
 ## What was weakened
+
+### In 0.16.0
+
+| promise | 0.15.0 | 0.16.0 |
+| --- | --- | --- |
+| Packets' fates | The trace said of each packet that an event had cost it. | That still holds for events with an `at` or a `when`. During an aimed kill, hold or cut, the trace calls a packet delivered although the guest has lost or held it. |
+| `logs` | It printed only guests' lines. | It prints events among them, unless it has `--no-events`. |
+| Fixed mappings | A refused mapping between 1.5 and 64 GiB always gave a warning. | It gives none if the program passed `MAP_FIXED_NOREPLACE`, since such a program expects refusals. |
+
+P54 is stronger, since a recovery no longer runs a VM again from its first boot.
 
 ### In 0.15.0
 

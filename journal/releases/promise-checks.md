@@ -544,3 +544,84 @@ On the released code, the shared check of promises passed on all 60 of the seeds
 A model that wrote none of the cluster's changes ran the shared check of promises on 226a5664, beside the whole test suite. It began with seed 72001, and was stopped for lack of time after 32 of 60 trials, which had all passed.
 One fix came after it, in [how a coordinator dismisses a host](../bugs/cluster/bug-a-cut-off-coordinator-shrank-the-voters.md).
 That check knows nothing of `free`, of hosts that drain themselves, or of files that stay on the hosts. The drill ran only in its three short trials, and the shared cases were not all run again.
+
+## 0.16.0
+
+A model that wrote none of the new features ran them together through hosts' faults, and then tried to break `replay`, `at` and the test commands. The machine's load was 85 to 150.
+
+### The drill, with extras
+
+`--set '{"has_extras": true}'` adds these to the drill's experiment:
+
+- Second cards for the servers and clients, who count through both cards.
+- `faults` of nine kinds, a `kill` upon a sync, a `hold` upon a packet, and a `reseed`.
+- Two guests that keep in memory what their files once held, so that checkpoints may borrow blocks which then die. Nothing counts how many were borrowed.
+- A hurt run that goes on from a state which was saved on the cluster. `judge`, `replay` and two `at` follow it, and what `at` reads must lie between the guest's own lines before and after.
+
+| Build | Seeds | Guests and hosts | Steps | Breaches |
+| --- | --- | --- | --- | --- |
+| 23f90b93 | 81001, 81002 | Processes, on five hosts in three racks | Three drawn | 0 |
+| 23f90b93 | 81101 to 81107 | With three VMs, on 3 to 6 hosts | Three drawn | 0 |
+| 23f90b93 | 81201 to 81208 | Processes, on five hosts in three racks | A lost rack, a drain, an addition | 0 |
+| 007ae60c | 81301, 81302 | With three VMs, on five hosts in three racks | A lost rack, a fault in a drain, an addition | 0 |
+
+None of the 19 was run twice. Each had the digest, trace, output and files of its undisturbed run. They checked 88,331 facts about the servers' answers, 846,808 about packets' times, 456 counters found on disks, and 438 about what was saved.
+The disks were in memory, so no power cut lost a host's unsynced data. No violation was planted for the two new checks, of the kept memory and of what `at` reads.
+
+### etcd on local hosts
+
+Three etcd members, one of them a VM, talked to each other on second cards. They met `faults` of the usual kinds, a `kill` upon a sync, a failed card and a kill of the VM. Three clients recorded each put and get, with its times and revision.
+The hurt run went on from a saved state, on five local hosts in three racks. Agents were killed or paused, or a rack was killed, at up to four instants.
+
+All five seeds held, on 007ae60c. Of 1,987 calls, 1,823 were answered. No answer was older than one that had ended before its call, and each value had its put's revision. The digest, events and files were those of the undisturbed run.
+`verify` and `replay` passed, and `judge` counted the same answers. `etcdctl`, run by `at` inside the VM, gave a revision between those that clients had seen before and after. No recovery repeated more than three of the six guests.
+
+### Broken by hand
+
+| promise | What was done | What happened | Now |
+| --- | --- | --- | --- |
+| P252 | A `kill` of the guest with the `eventually_` command ended just at `until`. | The command was sent on the dead connection, "went down with its guest", and the check passed, though the command would have failed. Faults are cut short at `until`, so this is no rare timing. | Mended: it counts only once it has ended, and is started again if it goes down. |
+| P252 | That guest's own program ended under the command. | The same pass. | Mended with it. |
+| P252 | The only driver's guest crashed for good before the driver was due. | No command ran at all, and the run passed. | Mended: a driver must start. |
+| P247 | A run failed for its program's status 3. The program, which lay on the host, was changed to exit with 0. | `replay` said that it was the same run and that it had failed, since the digest covers only packets and output. | Mended: the ends are compared too. |
+| P247, P248 | Such a program was changed to write something else to a file. | `replay` and `at` said nothing, and `at` showed the new contents. | Both warn that the program has changed. |
+| | `replay --reseed`, of a run without checks | It printed nothing, even if that run failed. | It prints the end and the digest. |
+
+`at` was right in twenty other tries: before a guest's start, after its exit, around crashes, aimed kills and pauses, a kill with a `when` and an emptied disk, and in a folder that holds a state or came from one.
+
+Two things are left. A driver that hangs to the end fails nothing if the template has no last command, since it cannot be told from an endless workload.
+And `at` does not compare the last part of an interval before its instant, so only the warning tells of a difference that begins there.
+
+Once, a study of 24 runs ended with one of them `interrupted`. Another program on the machine had just sent SIGTERM to stale process numbers, which we take for the cause. Nine more such studies were whole.
+
+### What this does not cover
+
+The shared check of promises was not run. The last changes of the release came after these trials, among them the balancer's trial of each move. No trial had test commands, real disks or separate machines.
+
+### After the last large changes
+
+These ran on 93a4af23, which two small fixes to the hosts' protocol followed.
+
+| Check | Result |
+| --- | --- |
+| The shared check of promises, seeds 73001 to 73060 | All 60 held. |
+| The drill with the new features, seeds 82001 to 82006 | All six held. |
+| The storm, seeds 813000 to 815999, and the storm of moves, 816000 to 816999 | All passed. So did 817000 to 820999, after the first of the two fixes. |
+
+Seeds 803000 to 812999 had passed on 0.15.0's protocol.
+
+### After the races of moves were mended
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| The shared check of promises, seeds 75001 to 75060 | 8d8cb121 | All 60 held. Only the mend of `statfs` followed in the product. |
+| The shared cases, at a load of 25 to 150 | 8d8cb121 | 367 of 374 were right. |
+| The storm, 16,420 new seeds, and 2,360 with moves | Three builds from the audit's first mend on | Two failed, where [the audit blamed `attach`](../bugs/cluster/bug-the-audit-blamed-attach-for-a-power-loss.md). They pass now. |
+
+Of the seven other cases, three declare no `done` line, which the rule for verdicts now asks for. Two ran out of wall time under that load, and one found a peak of memory 3% below what guests held, though not in six more tries.
+The last looks for a VM's processes as they were under `ptrace`, and so cannot set itself up. `test_programs_do_not_run_on_the_host_when_their_kernel_dies` kills a VM's kernel too.
+
+### With only the manual
+
+A model that had read only the README and the manual made a study of NATS JetStream without help: the clients' p99 while an empty replica is refilled, against the link's speed, with intervals. Its repair times agreed with arithmetic.
+It then found lost writes with `faults: auto`, and shrank and explained them. It noted ten stumbles. Six were mended in the product, one became a known issue, and the pages answer the others.

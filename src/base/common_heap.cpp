@@ -35,13 +35,19 @@ void* CommonHeap::allocate(size_t size, size_t alignment) {
     throw std::bad_alloc();
   }
   header->used = start + size;
-  return reinterpret_cast<void*>(kAddress + start);
+  return reinterpret_cast<uint8_t*>(header) + start;
 }
 
+uint8_t* CommonHeap::start_of(Part part) {
+  return reinterpret_cast<uint8_t*>(kAddress + (part == Part::kLasting ? 0 : kMostBytes));
+}
+
+void CommonHeap::drop(Part part) { munmap(start_of(part), reinterpret_cast<Header*>(start_of(part))->used); }
+
 // The heap lies in the file's second half.
-const void* CommonHeap::root_of(const FileDescriptor& file, const std::function<const void*()>& make) {
+const void* CommonHeap::root_of(Part part, const FileDescriptor& file, const std::function<const void*()>& make) {
   resize_sparse_memory_file(file, 2 * kMostBytes);
-  auto* start = reinterpret_cast<uint8_t*>(kAddress);
+  uint8_t* const start = start_of(part);
   if (mmap(start, kMostBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED_NOREPLACE, file.get(), kMostBytes) !=
       start) {
     throw InputError(cause_of_refused_memory());
@@ -59,6 +65,9 @@ const void* CommonHeap::root_of(const FileDescriptor& file, const std::function<
   const uint64_t kept = header->used + -header->used % getpagesize();
   munmap(start + kept, kMostBytes - kept);
   mprotect(start, kept, PROT_READ);
+  if (part == Part::kPassing) {
+    madvise(start, kept, MADV_DONTFORK);
+  }
   return header->root;
 }
 

@@ -89,9 +89,9 @@ bool is_all_zeros(ByteView bytes) {
   return bytes.empty() || (bytes.front() == 0 && std::equal(bytes.begin() + 1, bytes.end(), bytes.begin()));
 }
 
-void for_each_data(const FileDescriptor& file, uint64_t size, const OnData& on_data) {
-  Bytes buffer(std::min(size, kBytesAtOnce));
-  for (uint64_t at = 0; at < size; at += buffer.size()) {
+void for_each_data(const FileDescriptor& file, uint64_t size, const OnData& on_data, uint64_t from) {
+  Bytes buffer(std::min(size - from, kBytesAtOnce));
+  for (uint64_t at = from; at < size; at += buffer.size()) {
     const off_t data = lseek(file.get(), static_cast<off_t>(at), SEEK_DATA);
     if (data < 0 ? errno == ENXIO : static_cast<uint64_t>(data) >= size) {
       return;
@@ -103,6 +103,26 @@ void for_each_data(const FileDescriptor& file, uint64_t size, const OnData& on_d
       on_data(at, found);
     }
   }
+}
+
+bool have_same_bytes(const FileDescriptor& one, const FileDescriptor& other, uint64_t size) {
+  const auto next_data = [size](const FileDescriptor& file, uint64_t from) {
+    const off_t data = lseek(file.get(), static_cast<off_t>(from), SEEK_DATA);
+    return data >= 0 ? data : errno == ENXIO ? size : from;
+  };
+  const auto read = [size](const FileDescriptor& file, uint64_t from, Bytes& bytes) {
+    bytes.resize(std::min(size - from, kBytesAtOnce));
+    file.seek(from);
+    std::ranges::fill(std::span(bytes).subspan(file.read_fully(bytes)), 0);
+  };
+  Bytes of_one;
+  Bytes of_other;
+  for (uint64_t at = 0; of_one == of_other && (at = std::min(next_data(one, at), next_data(other, at))) < size;
+       at += of_one.size()) {
+    read(one, at, of_one);
+    read(other, at, of_other);
+  }
+  return of_one == of_other;
 }
 
 ContentId content_id_of(const FileDescriptor& file, uint64_t size) {

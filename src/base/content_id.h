@@ -2,6 +2,8 @@
 
 // Names a file by what it holds. The name is made of block sums, so holes cost nothing, and whoever has the name and
 // the sums can check any block without reading the rest.
+//
+// It shows damage. But two files can be crafted to have one id, so equal ids never prove that files are equal.
 
 #include <compare>
 #include <cstdint>
@@ -51,8 +53,11 @@ using OnData = std::function<void(uint64_t offset, ByteView bytes)>;
 
 // Hands over a file's first `size` bytes in order, or as many as it has, leaving out long stretches of zeros.
 // Both throw std::system_error.
-void for_each_data(const FileDescriptor& file, uint64_t size, const OnData& on_data);
+void for_each_data(const FileDescriptor& file, uint64_t size, const OnData& on_data, uint64_t from = 0);
 ContentId content_id_of(const FileDescriptor& file, uint64_t size);
+
+// Of their first `size`, with zeros for any that a file lacks. It throws as those do.
+bool have_same_bytes(const FileDescriptor& one, const FileDescriptor& other, uint64_t size);
 
 bool is_all_zeros(ByteView bytes);
 

@@ -90,9 +90,11 @@ std::string read_file(const std::filesystem::path& path) {
   const auto file = FileDescriptor::open(path, O_RDONLY);
   std::string contents;
   // Files in /proc and pipes have no size, so the buffer grows until a read comes up short.
+  struct stat status {};
+  const size_t stated = fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode) ? status.st_size : 0;
   size_t size = 0;
   while (size == contents.size()) {
-    contents.resize(size * 2 + 4096);
+    contents.resize(std::max(size * 2 + 4096, stated + 1));
     size += file.read_fully({reinterpret_cast<uint8_t*>(contents.data()) + size, contents.size() - size});
   }
   contents.resize(size);

@@ -51,6 +51,7 @@ void Adoption::read_unknown(Adopted& pack, std::span<const Place> places) {
   room_.resize(count * kBlockBytes);
   pack.file.read(first, room_);
   for (uint32_t done = 0; done < count; ++done) {
+    store_.hints().note_block(&room_[done * kBlockBytes]);
     Index index(*store_.tables_, store_.tables_->header.key.name_of(&room_[done * kBlockBytes]));
     const BlockId found = index.find();
     pack.blocks[first + done] = found != kZeros ? found : index.insert(place_at(pack.number, first + done), owner_);

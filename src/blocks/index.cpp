@@ -7,10 +7,16 @@
 
 namespace simclock::blocks {
 
-BlockId& Index::bucket_of(const Name& name) const {
-  const uint32_t buckets = shard_.splits + 1;
+BlockId& Index::bucket_of(Tables& tables, const Name& name) {
+  const uint32_t buckets = std::atomic_ref(tables.shard_of(name).splits).load(std::memory_order_relaxed) + 1;
   const uint64_t wide = name.high & (2 * std::bit_floor(buckets) - 1);
-  return tables_.buckets[wide < buckets ? wide : wide - std::bit_floor(buckets)][name.low % kShards];
+  return tables.buckets[wide < buckets ? wide : wide - std::bit_floor(buckets)][name.low % kShards];
+}
+
+void Index::expect_bucket(Tables& tables, const Name& name) { __builtin_prefetch(&bucket_of(tables, name)); }
+
+void Index::expect_entry(Tables& tables, const Name& name) {
+  __builtin_prefetch(&tables.entries[std::atomic_ref(bucket_of(tables, name)).load(std::memory_order_relaxed)], 1);
 }
 
 BlockId Index::find() {

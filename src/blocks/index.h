@@ -13,6 +13,11 @@ class Index {
   Index(Tables& tables, const Name& name)
       : tables_(tables), name_(name), shard_(tables.shard_of(name)), locked_(tables, shard_.lock) {}
 
+  // These begin to fetch, in turn, what a search for that name will need. They take no lock, and may fetch in vain.
+  static void expect_shard(Tables& tables, const Name& name) { __builtin_prefetch(&tables.shard_of(name), 1); }
+  static void expect_bucket(Tables& tables, const Name& name);
+  static void expect_entry(Tables& tables, const Name& name);
+
   // Both give a new reference. The first gives kZeros if there is no such block.
   [[nodiscard]] BlockId find();
   // It also fills that slot, and counts the block among its pack's.
@@ -21,7 +26,8 @@ class Index {
   Place erase(BlockId block);
 
  private:
-  [[nodiscard]] BlockId& bucket_of(const Name& name) const;
+  [[nodiscard]] static BlockId& bucket_of(Tables& tables, const Name& name);
+  [[nodiscard]] BlockId& bucket_of(const Name& name) const { return bucket_of(tables_, name); }
   void split_a_bucket();
 
   Tables& tables_;

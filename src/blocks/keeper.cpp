@@ -24,6 +24,8 @@ constexpr double kMostStoredOnAFullDisk = 1.1;
 // Beyond this, a worker that finds memory full also helps to collect.
 constexpr double kMostStoredWhileBehind = 2;
 constexpr size_t kSmallPacksForAnyStore = 12;
+// Copying a dead block takes about a third as long as a call for each live one.
+constexpr uint32_t kMostSlotsReadForOne = 3;
 
 bool claim(Pack& pack, Pack::State from, Pack::State to) { return pack.state.compare_exchange_strong(from, to); }
 
@@ -83,6 +85,29 @@ void empty_and_remove(const fs::path& file) {
   }
   unlink(file.c_str());
 }
+
+// A pack's file, read from front to back.
+class ReadWindow {
+ public:
+  ReadWindow(const FileDescriptor& file, const fs::path& path) : file_(file), path_(path) {}
+
+  ByteView at(uint32_t start, uint32_t end, bool reads_ahead) {
+    if (end > end_) {
+      const size_t wanted = reads_ahead ? room_.size() : end - start;
+      start_ = start;
+      end_ = start + check_call(pread(file_.get(), room_.data(), wanted, start), "read");
+    }
+    return end <= end_ ? ByteView(room_).subspan(start - start_, end - start)
+                       : throw std::runtime_error(damage_to(path_));
+  }
+
+ private:
+  const FileDescriptor& file_;
+  const fs::path& path_;
+  Bytes room_ = Bytes(64 << 10);
+  uint32_t start_ = 0;
+  uint32_t end_ = 0;
+};
 
 // A pack's file, which is removed unless it is finished.
 class NewPack {
@@ -169,9 +194,12 @@ bool Keeper::write(PackNumber number, Haste haste) {
   NewPack made(tables_, number);
   for (uint32_t slot = 0; slot < pack.slots; ++slot) {
     const BlockId block = tables_.slots[place_at(number, slot)].block;
-    made.note(block, block == kZeros
-                         ? made.file.skip()
-                         : made.file.add({tables_.block_in(pack.buffer, slot), kBlockBytes}, haste == Haste::kNone));
+    if (block == kZeros) {
+      made.note(block, made.file.skip());
+    } else {
+      made.note(block, made.file.add({tables_.block_in(pack.buffer, slot), kBlockBytes}, haste == Haste::kNone));
+      tables_.hints.note_block(tables_.block_in(pack.buffer, slot));
+    }
   }
   made.finish();
   tables_.free_buffer_of(pack);
@@ -249,17 +277,17 @@ void Keeper::move_blocks_out_of(const std::vector<PackNumber>& packs) {
     const Pack& pack = tables_.packs[origin];
     const fs::path path = tables_.path_of(pack.serial);
     const FileDescriptor file = FileDescriptor::open(path, O_RDONLY);
-    Block stored;
+    ReadWindow window(file, path);
     Block block;
     for (Place place = place_at(origin, 0); place - place_at(origin, 0) < pack.slots; ++place) {
       const Slot slot = tables_.slots[place];
       if (slot.block == kZeros || tables_.entries[slot.block].place != place || origins.size() == kMostSlots) {
         continue;
       }
-      const auto bytes = MutableByteView(stored).first(slot.end - tables_.start_of(place));
-      if (check_call(pread(file.get(), bytes.data(), bytes.size(), tables_.start_of(place)), "read") !=
-              std::ssize(bytes) ||
-          !unpack(bytes, block) || block_sum(block) != slot.sum) {
+      const ByteView bytes =
+          window.at(tables_.start_of(place), slot.end, pack.live * kMostSlotsReadForOne >= pack.slots);
+      if (bytes.size() == kBlockBytes ? block_sum(bytes) != slot.sum
+                                      : !unpack(bytes, block) || block_sum(block) != slot.sum) {
         throw std::runtime_error(damage_to(path));
       }
       made.note(slot.block, made.file.add_stored(bytes, slot.sum));

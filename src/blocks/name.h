@@ -19,7 +19,9 @@ class NameKey {
   void draw();
 
   // Needs AVX2, which every host that runs guests has.
-  [[nodiscard]] Name name_of(const uint8_t* block) const;
+  [[nodiscard]] Name name_of(const uint8_t* block) const { return name_of({block, kBlockBytes}); }
+  // Of up to a block's bytes.
+  [[nodiscard]] Name name_of(ByteView bytes) const;
 
  private:
   static constexpr size_t kPasses = 4;

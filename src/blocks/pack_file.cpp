@@ -22,6 +22,12 @@ struct PackTrailer {
   std::array<char, 8> format{'b', 'l', 'o', 'c', 'k', 's', ' ', '1'};
 };
 
+// Returns 0 if it is not worth it.
+size_t compress_block(ByteView block, Block& room) {
+  return LZ4_compress_default(as_text(block).data(), reinterpret_cast<char*>(room.data()), kBlockBytes,
+                              kMostShrunkBytes);
+}
+
 ByteView bytes_in(const std::vector<Listed>& table) {
   return {reinterpret_cast<const uint8_t*>(table.data()), table.size() * sizeof(Listed)};
 }
@@ -45,8 +51,7 @@ size_t PackFileWriter::shrink(ByteView block, Block& room) {
     --left_untried_;
     return 0;
   }
-  const int size =
-      LZ4_compress_default(as_text(block).data(), reinterpret_cast<char*>(room.data()), kBlockBytes, kMostShrunkBytes);
+  const size_t size = compress_block(block, room);
   failures_ = size > 0 ? 0 : failures_ + 1;
   left_untried_ = std::min(failures_ / 4, kMostLeftUntried);
   return size;
@@ -161,6 +166,24 @@ void PackFile::read(uint32_t first, MutableByteView blocks) const {
     read_slot(slot, ByteView(stored).subspan(start_of(slot) - start_of(first)),
               blocks.subspan((slot - first) * kBlockBytes, kBlockBytes));
   }
+}
+
+bool PackFile::read_as_stored(uint32_t slot, MutableByteView stored) const {
+  Block own;
+  const auto bytes = MutableByteView(own).first(table_.at(slot).end - start_of(slot));
+  read_at_(start_of(slot), bytes.size() == stored.size() ? stored : bytes);
+  if (bytes.size() == stored.size()) {
+    return true;
+  }
+  if (stored.size() == kBlockBytes) {
+    return unpack(bytes, stored);
+  }
+  Block shrunk;
+  if (bytes.size() != kBlockBytes || compress_block(bytes, shrunk) != stored.size()) {
+    return false;
+  }
+  std::copy_n(shrunk.data(), stored.size(), stored.data());
+  return true;
 }
 
 PackSummary PackFile::summarise() const {

@@ -71,11 +71,13 @@ class PackFile {
   [[nodiscard]] const std::vector<Listed>& table() const { return table_; }
   // Whole blocks, from that slot on.
   void read(uint32_t first, MutableByteView blocks) const;
+  // The same as some pack would store it, which has so many bytes for it. Returns false if it would not.
+  [[nodiscard]] bool read_as_stored(uint32_t slot, MutableByteView stored) const;
+  [[nodiscard]] uint32_t start_of(uint32_t slot) const { return slot == 0 ? 0 : table_[slot - 1].end; }
   // Checks all of it.
   [[nodiscard]] PackSummary summarise() const;
 
  private:
-  [[nodiscard]] uint32_t start_of(uint32_t slot) const { return slot == 0 ? 0 : table_[slot - 1].end; }
   void read_slot(uint32_t slot, ByteView stored, MutableByteView block) const;
   [[noreturn]] void throw_damaged() const;
 

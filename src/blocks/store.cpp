@@ -18,6 +18,8 @@ namespace {
 // Each writer fills one while another of its own is written, and any thread may be slow over one more.
 constexpr uint32_t kBuffersForAWriter = 2;
 constexpr uint32_t kSpareBuffers = 2;
+// It has addresses for the buffers of so many more writers, which a later plan may bring.
+constexpr uint32_t kMostLaterWriters = 256;
 constexpr size_t kBlocksInOneRead = 64;
 
 const Store* the_store = nullptr;
@@ -34,7 +36,8 @@ std::array<CachedBlock, 32> lately_read;
 FileDescriptor Store::create(const std::filesystem::path& scratch, uint32_t writers, uint32_t host) {
   ensure(writers < kMostWriters, "a host has more workers than its store of blocks can serve");
   const uint32_t buffers = kBuffersForAWriter * writers + kSpareBuffers;
-  FileDescriptor memory = make_sparse_memory_file("simclock-blocks", sizeof(Tables) + buffers * kBufferBytes);
+  FileDescriptor memory = make_sparse_memory_file(
+      "simclock-blocks", sizeof(Tables) + (buffers + kBuffersForAWriter * kMostLaterWriters) * kBufferBytes);
   const Store store(memory);
   Header& header = store.tables_->header;
   header.key.draw();
@@ -63,11 +66,51 @@ Store::Store(const FileDescriptor& memory, uint32_t writer) : writer_(writer) {
 
 Store::~Store() { munmap(tables_, mapped_bytes_); }
 
+bool Store::admit_writers(uint32_t writers) const {
+  if (writers >= kMostWriters ||
+      sizeof(Tables) + (kBuffersForAWriter * writers + kSpareBuffers) * kBufferBytes > mapped_bytes_) {
+    return false;
+  }
+  Header& header = tables_->header;
+  for (const Locked locked(*tables_, header.lock); header.writers < writers; ++header.writers) {
+    for (uint32_t added = 1; added <= kBuffersForAWriter; ++added) {
+      header.buffers[header.free_buffers++] = kBuffersForAWriter * header.writers + kSpareBuffers + added;
+    }
+  }
+  return true;
+}
+
 std::optional<BlockId> Store::put(const uint8_t* block, GuestId owner) const {
   if (is_all_zeros({block, kBlockBytes})) {
     return kZeros;
   }
-  const Name name = tables_->header.key.name_of(block);
+  return put(block, tables_->header.key.name_of(block), owner);
+}
+
+size_t Store::put(ByteView bytes, GuestId owner, std::span<BlockId> blocks) const {
+  constexpr size_t kMostAtOnce = 16;
+  std::array<std::optional<Name>, kMostAtOnce> names;
+  const size_t count = std::min(blocks.size(), names.size());
+  // Each look-up needs the one before, and has the time of naming a block to arrive.
+  for (size_t next = 0; next < count + 2; ++next) {
+    if (next < count && !is_all_zeros(bytes.subspan(next * kBlockBytes, kBlockBytes))) {
+      names[next] = tables_->header.key.name_of(&bytes[next * kBlockBytes]);
+      Index::expect_shard(*tables_, *names[next]);
+    }
+    next - 1 < count&& names[next - 1] ? Index::expect_bucket(*tables_, *names[next - 1]) : void();
+    next - 2 < count&& names[next - 2] ? Index::expect_entry(*tables_, *names[next - 2]) : void();
+  }
+  for (size_t done = 0; done < count; ++done) {
+    const std::optional<BlockId> block = names[done] ? put(&bytes[done * kBlockBytes], *names[done], owner) : kZeros;
+    if (!block) {
+      return done;
+    }
+    blocks[done] = *block;
+  }
+  return count;
+}
+
+std::optional<BlockId> Store::put(const uint8_t* block, const Name& name, GuestId owner) const {
   do {
     Index index(*tables_, name);
     if (const BlockId found = index.find(); found != kZeros) {
@@ -79,6 +122,8 @@ std::optional<BlockId> Store::put(const uint8_t* block, GuestId owner) const {
   } while (open_a_pack());
   return std::nullopt;
 }
+
+BlockId Store::find(const Name& name) const { return Index(*tables_, name).find(); }
 
 BlockId Store::add(Index& index, const uint8_t* block, GuestId owner) const {
   const PackNumber number = tables_->writers[writer_].open_pack;
@@ -270,6 +315,37 @@ uint64_t Store::bytes_owned_by(GuestId guest) const { return uint64_t{tables_->o
 uint64_t Store::bytes_on_disk() const { return tables_->header.stored_bytes; }
 
 uint64_t Store::packs_removed() const { return tables_->header.packs_removed; }
+
+const NameKey& Store::key() const { return tables_->header.key; }
+
+Hints& Store::hints() const { return tables_->hints; }
+
+// A buffer may go to another pack meanwhile, which only makes some hints useless.
+void Store::hint_at_unwritten_blocks() const {
+  for (PackNumber number = tables_->header.last_pack; number > 0; --number) {
+    const Pack& pack = tables_->packs[number];
+    for (uint32_t slot = 0, buffer = pack.buffer; buffer != 0 && pack.writer == writer_ && slot < pack.slots; ++slot) {
+      tables_->hints.note_block(tables_->block_in(buffer, slot));
+    }
+  }
+}
+
+uint32_t Store::writers() const { return tables_->header.writers; }
+
+uint32_t Store::most_blocks() const { return tables_->header.last_block; }
+
+HeldBlock HeldBlock::again() const {
+  the_store->hold(block_);
+  return HeldBlock(block_);
+}
+
+void HeldBlock::release() const noexcept {
+  try {
+    the_store->release(block_);
+  } catch (const Abandoned&) {
+    // No count matters any more.
+  }
+}
 
 void set_host_store(const Store& store) { the_store = &store; }
 

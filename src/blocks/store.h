@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <optional>
 #include <span>
+#include <utility>
 
 #include "base/file_descriptor.h"
 #include "base/packet.h"
@@ -13,6 +14,7 @@
 
 namespace simclock::blocks {
 
+class Hints;
 class Index;
 struct Tables;
 
@@ -42,8 +44,15 @@ class Store {
   Store(const Store&) = delete;
   ~Store();
 
+  // So that it serves that many in all. Returns false if they are far more than it was made for.
+  [[nodiscard]] bool admit_writers(uint32_t writers) const;
+
   // Gives a new reference to a block with these bytes. Nothing if memory is full: see Keeper::make_room.
   [[nodiscard]] std::optional<BlockId> put(const uint8_t* block, GuestId owner) const;
+  // The same for several in a row, whose waits for memory overlap. Returns how many it has put.
+  [[nodiscard]] size_t put(ByteView bytes, GuestId owner, std::span<BlockId> blocks) const;
+  // The same, if there is one with that name already. It gives kZeros otherwise.
+  [[nodiscard]] BlockId find(const Name& name) const;
   // The rest are for blocks to which the caller has a reference.
   void hold(BlockId block) const;
   void release(BlockId block) const;
@@ -62,12 +71,22 @@ class Store {
   [[nodiscard]] uint64_t bytes_on_disk() const;
   [[nodiscard]] uint64_t packs_removed() const;
 
+  [[nodiscard]] const NameKey& key() const;
+  [[nodiscard]] Hints& hints() const;
+  // A Keeper notes each block there as it writes it. This notes those of this writer that are still in memory.
+  void hint_at_unwritten_blocks() const;
+  [[nodiscard]] uint32_t writer() const { return writer_; }
+  [[nodiscard]] uint32_t writers() const;
+  // The most that it has had at once.
+  [[nodiscard]] uint32_t most_blocks() const;
+
  private:
   friend class Adoption;
   friend class Keeper;
   friend class Listing;
   friend class Merger;
 
+  [[nodiscard]] std::optional<BlockId> put(const uint8_t* block, const Name& name, GuestId owner) const;
   [[nodiscard]] bool open_a_pack() const;
   // Copies the block into the writer's open pack, if that has room.
   [[nodiscard]] BlockId add(Index& index, const uint8_t* block, GuestId owner) const;
@@ -85,5 +104,27 @@ class Store {
 // A worker's. It is set once, before the first guest is made.
 void set_host_store(const Store& store);
 const Store& host_store();
+
+// A reference to a block of that store, or to none.
+class HeldBlock {
+ public:
+  HeldBlock() = default;
+  explicit HeldBlock(BlockId taken) : block_(taken) {}
+  HeldBlock(HeldBlock&& other) noexcept : block_(std::exchange(other.block_, kZeros)) {}
+  HeldBlock& operator=(HeldBlock other) noexcept {
+    std::swap(block_, other.block_);
+    return *this;
+  }
+  ~HeldBlock() { block_ != kZeros ? release() : void(); }
+
+  [[nodiscard]] HeldBlock again() const;
+  [[nodiscard]] BlockId get() const { return block_; }
+  explicit operator bool() const { return block_ != kZeros; }
+
+ private:
+  void release() const noexcept;
+
+  BlockId block_ = kZeros;
+};
 
 }  // namespace simclock::blocks

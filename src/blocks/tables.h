@@ -7,6 +7,7 @@
 #include <atomic>
 #include <climits>
 
+#include "blocks/hints.h"
 #include "blocks/name.h"
 #include "blocks/pack_file.h"
 
@@ -105,6 +106,7 @@ struct Tables {
   static constexpr uint32_t kAnotherHost = kMostWriters - 1;
 
   Header header;
+  Hints hints;
   std::array<Shard, kShards> shards;
   std::array<Writer, kMostWriters> writers;
   std::array<std::atomic<uint32_t>, kMostOwners> owned;

@@ -12,6 +12,7 @@
 #include "cluster/agent/agent.h"
 #include "cluster/agent/traits.h"
 #include "cluster/detached/departure.h"
+#include "cluster/detached/warden.h"
 
 namespace simclock::cli {
 namespace {
@@ -96,6 +97,10 @@ void add_agent_commands(CLI::App& app) {
         options->is_local ? cluster::FolderUse::kInResults : cluster::FolderUse::kOwn, options->rack);
     const FileDescriptor listener = open_listener(*options);
     cluster::Caretakers caretakers(host);
+    std::optional<cluster::Warden> warden;
+    if (!options->is_local) {
+      warden.emplace(host);
+    }
     drain_on_sigterm(host, caretakers);
     host.serve(listener);
   });

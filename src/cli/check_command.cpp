@@ -10,7 +10,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cli/run_display.h"
-#include "cluster/coordinator/preflight.h"
+#include "cluster/coordinator/commands/preflight.h"
 #include "engine/plan/cost_model.h"
 #include "engine/planner.h"
 #include "scenario/units.h"
@@ -32,24 +32,15 @@ std::string rounded(double slowdown) {
 
 void print_scenario(const scenario::Scenario& scenario) {
   size_t processes = 0;
-  size_t events =
-      scenario.network.partitions.size() +
-      std::ranges::count_if(scenario.network.changes, [](const auto& change) { return change.at != kNever; });
-  for (const scenario::CuedLinks::Track& track : scenario.network.cued_links.tracks) {
-    events += track.steps.size();
-  }
   for (const scenario::Guest& guest : scenario.guests) {
-    using Kind = scenario::GuestEvent::Kind;
     processes += std::ranges::count(guest.processes, scenario::Process::Role::kRun, &scenario::Process::role);
-    events += std::ranges::count_if(
-        guest.events, [](const auto& event) { return event.kind != Kind::kRelease && event.kind != Kind::kMove; });
   }
   print_row("duration", fmt::format("{}, window {}, seed {}", format_duration(scenario.duration),
                                     format_duration(scenario.window), scenario.seed));
   print_row("guests", fmt::format("{}, running {}", scenario.guests.size(), counted(processes, "program")));
   print_row("routers", fmt::format("{}, with {}", scenario.network.routers.size(),
                                    counted(scenario.network.links.size(), "link")));
-  print_row("events", std::to_string(events));
+  print_row("events", std::to_string(scenario.occurrences.size()));
 }
 
 size_t hosts_used(const engine::Plan& plan) {

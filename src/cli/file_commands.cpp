@@ -14,7 +14,7 @@
 #include "base/on_exit.h"
 #include "cli/commands.h"
 #include "cli/results_links.h"
-#include "cluster/coordinator/leftovers.h"
+#include "cluster/coordinator/commands/leftovers.h"
 #include "cluster/results/results_folder.h"
 #include "records/analysis/saved_run.h"
 #include "records/analysis/text.h"
@@ -127,7 +127,7 @@ class NamedFiles {
     if (summary.discarded && !guests.empty()) {
       throw std::runtime_error("`simclock discard` has removed the run's files from its hosts");
     }
-    records::CopyFile copy = cluster::fetch_from_hosts_of(options_.results, summary, options_.cluster_file);
+    records::FileSupply supply = cluster::fetch_from_hosts_of(options_.results, summary, options_.cluster_file);
     const DeferredSignals until_tidy;
     const fs::path aside = make_aside();
     const OnExit tidy([&] {
@@ -138,7 +138,7 @@ class NamedFiles {
       }
     });
     std::ranges::for_each(guests, [&](GuestId guest) { fs::create_directories(aside / place_of(guest)); });
-    records::FileUnpacker unpacker([&](GuestId guest) { return aside / place_of(guest); }, std::move(copy));
+    records::FileUnpacker unpacker([&](GuestId guest) { return aside / place_of(guest); }, std::move(supply));
     const auto add_contents = [&](const LeftFile& file, uint64_t offset, ByteView bytes) {
       includes(file, Chosen::kCopied) ? unpacker.add_contents(file, offset, bytes) : void();
     };

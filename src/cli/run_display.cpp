@@ -11,7 +11,7 @@
 #include <set>
 
 #include "cluster/agent/machine.h"
-#include "cluster/coordinator/commands.h"
+#include "cluster/coordinator/commands/commands.h"
 #include "records/analysis/text.h"
 #include "records/store/guest_output.h"
 #include "scenario/units.h"

@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <string>
 
-#include "cluster/coordinator/reporter.h"
+#include "cluster/coordinator/reporting/reporter.h"
 
 namespace simclock::cli {
 

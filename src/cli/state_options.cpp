@@ -7,8 +7,8 @@
 
 #include "base/error.h"
 #include "base/folders.h"
-#include "cluster/coordinator/outline.h"
-#include "cluster/coordinator/warm_up.h"
+#include "cluster/coordinator/commands/warm_up.h"
+#include "cluster/coordinator/resuming/outline.h"
 #include "cluster/results/results_folder.h"
 #include "records/format/interval.h"
 
@@ -48,7 +48,7 @@ void StateOptions::prepare(scenario::Scenario& scenario, const fs::path& results
     throw InputError("--until must be at least 100ms, and less than the scenario's duration");
   }
   if (!cluster::ScenarioOutline(scenario).can_share()) {
-    throw InputError("--save cannot keep a guest of `kind: vm` or with `cpu: measured`");
+    throw InputError("--save cannot keep a guest with `cpu: measured`");
   }
   if (std::error_code absent;
       are_apart(save_, results) && fs::exists(save_, absent) && !(fs::is_directory(save_) && fs::is_empty(save_))) {

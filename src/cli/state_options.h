@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "cli/options.h"
-#include "cluster/coordinator/commands.h"
+#include "cluster/coordinator/commands/commands.h"
 
 namespace simclock::cli {
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cli/options.h"
-#include "cluster/coordinator/sighting_comparison.h"
+#include "cluster/coordinator/gathering/sighting_comparison.h"
 #include "study/inputs.h"
 #include "study/study.h"
 

@@ -80,8 +80,10 @@ struct HostJob {
   // The number of `restore`, if the other hosts have gone on from there with an engine that is lost. Each link then
   // leads to one that feeds it. They hear nothing of this engine while it has a `hold_at`.
   std::optional<network::CheckpointNumber> replays_from;
-  SIMCLOCK_FIELDS(scenario, plan, host, worker_program, bundle_folder, known_answers, scratch_folder, cpus,
-                  traced_guests, restore, hold_at, stop_at, permitted_until, beat, spare_cores, replays_from)
+  std::set<uint32_t> fellows;  // The other hosts that are replayed with it. It has a link to each of those too.
+  // Workers get the scenario apart, since it outlasts a plan.
+  SIMCLOCK_FIELDS(plan, host, worker_program, bundle_folder, known_answers, scratch_folder, cpus, traced_guests,
+                  restore, hold_at, stop_at, permitted_until, beat, spare_cores, replays_from, fellows)
 };
 
 struct Recorded {
@@ -146,7 +148,7 @@ struct Broken {
     kWorkerDied,  // Killed, crashed, or stopped by its host (a full disk): worth repeating.
     kHostUnfit,   // The host lacks a kernel feature or a resource.
     kPeerLink,
-    kReplayDiffers,
+    kReplayDiffers,  // Or the workers cannot take a new plan as they are.
     kGuestsFillDisk,
     kOtherVersionOfHostsFile,
   };
@@ -173,8 +175,9 @@ struct WorkerProgress {
   uint64_t host_delays = 0;             // It rises some times a second while only the host makes `running` slow.
   Task task = Task::kStarting;
   Duration computed{};  // Its guests' virtual CPU time in this epoch, up to the last interval that it has closed.
+  uint32_t guests_yet_to_start = 0;  // As of then.
   SIMCLOCK_FIELDS(worker, clock, packets_sent, waited, spun, waiting_for, running, grants, pulse, creeping, crept_for,
-                  host_delays, task, computed)
+                  host_delays, task, computed, guests_yet_to_start)
 };
 
 // A line of strace.
@@ -197,9 +200,6 @@ struct Pulse {
   uint64_t count = 0;
 };
 
-// Whether a worker may go from core to core. A VM's processes would be left behind.
-bool can_change_cores(const scenario::Scenario& scenario);
-
 // The hosts that `host` needs a link to.
 std::set<uint32_t> peers_of(const Plan& plan, uint32_t host);
 
@@ -209,6 +209,10 @@ struct MemoryAddress {
   int descriptor = -1;
   uint64_t inode = 0;  // The other two may since have been used again.
 };
+
+// For workers of a new plan: the worker of the plan before whose process each takes over, with the guests that it
+// keeps.
+using Heirs = std::map<uint32_t, uint32_t>;
 
 class HostEngine {
  public:
@@ -223,6 +227,13 @@ class HostEngine {
   ~HostEngine();
   // The links stay open, so that no other host takes this one to be cut off.
   void kill_workers();
+
+  // The workers must stand at the checkpoint that they wrote last. The links close, and no more is said of them.
+  void leave_plan();
+  // After that, as if it were made anew for a `job` that restores that checkpoint, and has the same folders. But guests
+  // that stay in a process are left as they are, and only the others' packs need be here.
+  void take_plan(const HostJob& job, const Heirs& heirs, std::map<uint32_t, std::unique_ptr<PeerLink>> peers,
+                 const std::optional<MemoryAddress>& shared = {});
 
   [[nodiscard]] MemoryAddress memory_address() const;
   CoreScheduler core_scheduler();

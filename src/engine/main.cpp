@@ -8,7 +8,7 @@ namespace {
 
 std::unique_ptr<guest::Guest> make_guest(GuestId id, uint32_t slot, ByteSource* image) {
   if (guest::world().scenario().guests[id].kind == scenario::GuestKind::kVm) {
-    return image != nullptr ? guest::restore_vm_guest(id, *image) : guest::start_vm_guest(id);
+    return image != nullptr ? guest::restore_vm_guest(slot, *image) : guest::start_vm_guest(id, slot);
   }
   return image != nullptr ? guest::restore_process_guest(id, slot, *image) : guest::start_process_guest(id, slot);
 }

@@ -53,6 +53,11 @@ struct HostOffer {
   uint32_t busy_cores = 0;  // Of `cores`: those that other programs are using.
 };
 
+struct SeatedWorker {
+  uint32_t host = 0;
+  std::vector<GuestId> guests;
+};
+
 struct PlanRequest {
   std::vector<HostOffer> hosts;
   Placement placement = Placement::kSpread;
@@ -65,6 +70,8 @@ struct PlanRequest {
   std::vector<uint64_t> guest_bytes_in_packs;      // So much of its files needs no room beside those.
   // No host gets more than this share of its room, unless no plan can keep to that, or only a much slower one.
   double most_fill = kFullHost;
+  std::vector<SeatedWorker>
+      present;                   // Guests stay where these have them, unless a plan would be clearly worse for that.
   bool hosts_are_local = false;  // The command has started them itself, so a few of them share a memory.
 };
 

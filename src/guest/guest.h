@@ -67,10 +67,8 @@ class FileSink {
   virtual ~FileSink() = default;
   // `mode` is as in stat. What follows is a regular file's contents, or a link's target.
   virtual void begin(std::string_view relative_path, uint32_t mode) = 0;
-  // May come next, for a regular file of more than kLargestUnshared bytes. True if that has ended the file: the sink
-  // has had the same contents, or can get them since they were sent with the scenario.
-  static constexpr uint64_t kLargestUnshared = 4096;
-  virtual bool end_by_reference(const ContentId& /*id*/, bool /*is_sent*/) { return false; }
+  // May come next in place of all else, for a file that has the very bytes of one that was sent with the scenario.
+  virtual void end_as_sent(const ContentId& id) = 0;
   virtual void contents(uint64_t offset, ByteView bytes) = 0;
   // In place of those, for whole blocks that are in the host's store, and stay there.
   virtual void stored_blocks(uint64_t first, std::span<const blocks::BlockId> blocks) = 0;

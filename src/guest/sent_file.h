@@ -12,6 +12,8 @@ constexpr uint64_t sums_offset_in(const ContentId& id) { return blocks_in(id) * 
 constexpr uint64_t kept_size_of(const ContentId& id) { return sums_offset_in(id) + blocks_in(id) * sizeof(uint64_t); }
 
 // In a worker, whose agent has told it each such file under its path and under its id.
-inline bool was_sent(const ContentId& id) { return sightings::recall(Sighting::Kind::kSentAs, id.name()).has_value(); }
+inline std::optional<std::string_view> path_of_sent(const ContentId& id) {
+  return sightings::recall(Sighting::Kind::kSentAs, id.name());
+}
 
 }  // namespace simclock::guest

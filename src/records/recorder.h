@@ -35,6 +35,8 @@ class Recorder {
   void prefetch_guest(uint32_t local) const;  // For `sent`.
   void sent(uint32_t local, Instant sent, GuestId destination);
   void packet(uint32_t local, const PacketRecord& record);
+  // For spare time: encodes a few packets, if so many wait that they would soon have to be encoded all at once.
+  bool work_ahead();
   // A paused guest's NIC has taken in a packet that was recorded as delivered.
   void packet_kept(uint32_t local, Instant due);
   // The pause is over, and the guest has got that packet or has been killed.

@@ -1,12 +1,14 @@
 #pragma once
 
-#include <vector>
+#include <filesystem>
 
 #include "scenario/document/field.h"
 #include "scenario/guests/guest_list.h"
 
 namespace simclock::scenario {
 
-std::vector<Metric> read_metrics(const std::vector<Field>& entries, const GuestList& guest_list);
+// Commands run beside `file`.
+void read_metrics(const std::vector<Field>& entries, const std::filesystem::path& file, const GuestList& guest_list,
+                  Scenario& scenario);
 
 }  // namespace simclock::scenario

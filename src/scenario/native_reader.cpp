@@ -15,36 +15,15 @@
 #include "scenario/metric_reader.h"
 #include "scenario/network/background_reader.h"
 #include "scenario/network/network_reader.h"
+#include "scenario/test_commands.h"
 #include "scenario/units.h"
 
 namespace simclock::scenario {
 namespace {
 
-constexpr auto kKeys = std::to_array<std::string_view>({"duration", "seed", "fault_seed", "window", "trace", "epoch",
-                                                        "rewrite_calls", "end_early", "folder", "vars", "network",
-                                                        "guests", "events", "metrics", "checks"});
-
-// An extra key is allowed if it is plainly there to hold what aliases refer to.
-void check_top_level_keys(const Field& root) {
-  for (const Field& entry : root.entries()) {
-    const bool holds_anchors = entry.key().starts_with("x-") || entry.is_anchored();
-    if (std::ranges::find(kKeys, entry.key()) == kKeys.end() && !holds_anchors && entry.key() != "$schema") {
-      entry.fail(unknown_name("key", entry.key(), kKeys));
-    }
-  }
-}
-
-void define_variables(const Field& root, Scope& scope) {
-  constexpr auto kBuiltIn = std::to_array<std::string_view>({"index", "count", "name", "ip", "seed"});
-  for (const Field& variable : root.entries_of("vars")) {
-    if (std::ranges::find(kBuiltIn, variable.key()) != kBuiltIn.end()) {
-      variable.fail("this name already has a meaning in {{...}}");
-    }
-    if (!(variable.is_map() || variable.is_list()) || !variable.is_anchored()) {
-      scope.define(variable.key(), variable.is_spelt_null() ? "" : variable.text());
-    }
-  }
-}
+constexpr auto kKeys = std::to_array<std::string_view>(
+    {"duration", "seed", "fault_seed", "window", "trace", "epoch", "rewrite_calls", "end_early", "folder", "vars",
+     "network", "guests", "events", "faults", "metrics", "checks", "test_commands"});
 
 int64_t parse_epoch(const std::string& text) {
   constexpr int kFirstYear = 1970;
@@ -82,19 +61,6 @@ void read_settings(const Field& root, const Overrides& overrides, Scenario& scen
   }
 }
 
-// A file beside which its relative paths are to be found.
-std::filesystem::path place_of(const Field& root, const std::filesystem::path& file) {
-  const auto folder = root.find("folder");
-  if (!folder) {
-    return file;
-  }
-  const std::filesystem::path place = path_beside(file, folder->text());
-  if (std::error_code absent; !std::filesystem::is_directory(place, absent)) {
-    folder->fail(fmt::format("{} is not a folder", place.string()));
-  }
-  return place / file.filename();
-}
-
 // Empty if a flag or a path has bytes that YAML cannot hold.
 std::string write_as_drawn(const Field& root, const std::filesystem::path& file, const Scenario& scenario,
                            const std::string& events) try {
@@ -102,6 +68,10 @@ std::string write_as_drawn(const Field& root, const std::filesystem::path& file,
                                        literal_node("duration", format_exactly(scenario.duration)),
                                        literal_node("seed", std::to_string(scenario.seed)),
                                        literal_node("fault_seed", std::to_string(scenario.fault_seed))});
+  // So that its events can be laid over a scenario that draws some.
+  if (root.find("faults")) {
+    all.children.push_back(literal_node("faults", "none"));
+  }
   if (scenario.window > 0ns) {
     all.children.push_back(literal_node("window", format_exactly(scenario.window)));
   }
@@ -122,13 +92,46 @@ std::string write_as_drawn(const Field& root, const std::filesystem::path& file,
 
 }  // namespace
 
+void check_top_level_keys(const Field& root) {
+  for (const Field& entry : root.entries()) {
+    const bool holds_anchors = entry.key().starts_with("x-") || entry.is_anchored();
+    if (std::ranges::find(kKeys, entry.key()) == kKeys.end() && !holds_anchors && entry.key() != "$schema") {
+      entry.fail(unknown_name("key", entry.key(), kKeys));
+    }
+  }
+}
+
+std::filesystem::path place_of(const Field& root, const std::filesystem::path& file) {
+  const auto folder = root.find("folder");
+  if (!folder) {
+    return file;
+  }
+  const std::filesystem::path place = path_beside(file, folder->text());
+  if (std::error_code absent; !std::filesystem::is_directory(place, absent)) {
+    folder->fail(fmt::format("{} is not a folder", place.string()));
+  }
+  return place / file.filename();
+}
+
+void define_variable(const Field& variable, Scope& scope) {
+  constexpr auto kBuiltIn = std::to_array<std::string_view>({"index", "count", "name", "ip", "seed"});
+  if (std::ranges::find(kBuiltIn, variable.key()) != kBuiltIn.end()) {
+    variable.fail("this name already has a meaning in {{...}}");
+  }
+  if (!(variable.is_map() || variable.is_list()) || !variable.is_anchored()) {
+    scope.define(variable.key(), variable.is_spelt_null() ? "" : variable.text());
+  }
+}
+
 Scenario read_native_scenario(const Document& document, const std::filesystem::path& own_file,
                               const Overrides& overrides) {
   Scenario scenario;
   Scope scope;
   const Field root = document.root(&scope);
   check_top_level_keys(root);
-  define_variables(root, scope);
+  for (const Field& variable : root.entries_of("vars")) {
+    define_variable(variable, scope);
+  }
   root.read("seed", scenario.seed, parse_seed);
   scenario.seed = overrides.seed.value_or(scenario.seed);
   scope.define("seed", std::to_string(scenario.seed));
@@ -149,8 +152,11 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
   ProfileFiles profiles(file, scenario.profiles);
   Programs programs(bundle);
   CueReader cues(scenario, guest_list);
+  CardReader cards(topology, link_defaults, scenario);
   read_guests(guests, topology, link_defaults, bundle, profiles, scenario.seed, scenario.epoch_seconds, programs, cues,
-              guest_list);
+              cards, guest_list);
+  scenario.duration = overrides.duration.value_or(scenario.duration);
+  const TestCommands test_commands(root, bundle, guest_list, cues, scenario);
   guest_list.check_connected(topology);
   topology.network().container_networks = number_container_networks(scenario.guests);
   if (overrides.hosts) {
@@ -159,14 +165,17 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
   scenario.fault_seed = scenario.seed;
   root.read("fault_seed", scenario.fault_seed, parse_seed);
   RenewalReader renewals(guests, bundle, programs, scenario.guests);
+  scenario.network.has_background = network && !network->items_of("background").empty();
   const auto events =
-      read_events(root.items_of("events"), scenario.fault_seed, guest_list, topology, cues, renewals, scenario);
+      read_events(root.items_of("events"), root.find("faults"), QuietSpells(test_commands.stormy_spells()),
+                  scenario.fault_seed, guest_list, topology, cues, renewals, scenario);
+  cards.check_first_addresses();
   if (const auto background = network ? network->find("background") : std::nullopt) {
     read_background(*background, topology);
   }
-  scenario.metrics = read_metrics(root.entries_of("metrics"), guest_list);
+  read_metrics(root.entries_of("metrics"), file, guest_list, scenario);
   read_checks(root.entries_of("checks"), file, guest_list, scenario);
-  scenario.duration = overrides.duration.value_or(scenario.duration);
+  add_check_of_test_commands(root, scenario);
   scenario.window = overrides.window.value_or(scenario.window);
   scenario.as_drawn = events ? write_as_drawn(root, file, scenario, *events) : "";
   return scenario;

@@ -4,7 +4,7 @@
 
 #include "base/anchored.h"
 #include "base/folder_lock.h"
-#include "cluster/coordinator/site.h"
+#include "cluster/coordinator/driving/site.h"
 #include "cluster/protocol/ledger.h"
 #include "cluster/results/results_folder.h"
 #include "study/study.h"

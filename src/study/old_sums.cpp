@@ -1,8 +1,8 @@
 #include "study/old_sums.h"
 
 #include "cluster/agent/agent.h"
-#include "cluster/coordinator/account.h"
-#include "cluster/coordinator/local_agents.h"
+#include "cluster/coordinator/hosts/local_agents.h"
+#include "cluster/coordinator/reporting/account.h"
 #include "cluster/results/results_folder.h"
 #include "cluster/store/disk.h"
 #include "cluster/store/setup.h"

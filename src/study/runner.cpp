@@ -19,7 +19,7 @@
 #include "base/file_descriptor.h"
 #include "base/folders.h"
 #include "cluster/agent/machine.h"
-#include "cluster/coordinator/warm_up.h"
+#include "cluster/coordinator/commands/warm_up.h"
 #include "cluster/results/results_folder.h"
 #include "records/analysis/past_events.h"
 #include "records/analysis/text.h"
@@ -76,6 +76,7 @@ struct Launch {
   pid_t pid = 0;
   SharedPast* warms = nullptr;  // If it is no run, but a warm-up.
   uint64_t log_begins = 0;
+  fs::path results;
 };
 
 std::unique_ptr<Lanes> lanes_for(const Study& study, size_t runs, const fs::path& folder) {
@@ -262,13 +263,34 @@ class StudyRunner {
     waiting_.clear();
   }
 
+  // While one run finds out when the cues fall, those that could share its past let all others go first.
+  [[nodiscard]] std::deque<const Point*>::const_iterator choose_next() const {
+    const auto may_go = [this](const Point* point) {
+      return past_of(point) == nullptr || past_of(point)->state != SharedPast::State::kRunning;
+    };
+    std::set<const SharedPast*> being_timed;
+    for (const Launch& launch : launches_) {
+      if (const SharedPast* past = past_of(launch.point);
+          past != nullptr && past->state == SharedPast::State::kUntimed) {
+        being_timed.insert(past);
+      }
+    }
+    const auto best = std::ranges::find_if(
+        waiting_, [&](const Point* point) { return may_go(point) && !being_timed.contains(past_of(point)); });
+    return best != waiting_.end() ? best : std::ranges::find_if(waiting_, may_go);
+  }
+
+  // As in find_shared_pasts.
+  [[nodiscard]] bool is_worth_a_warm_up(const SharedPast& past) const {
+    return waiting_.size() > lanes_->most_at_once() &&
+           std::ranges::count_if(waiting_, [&](const Point* point) { return past_of(point) == &past; }) > 1;
+  }
+
   bool start_next() {
     if (waiting_.empty() || launches_.size() >= lanes_->most_at_once()) {
       return false;
     }
-    const auto next = std::ranges::find_if(waiting_, [this](const Point* point) {
-      return past_of(point) == nullptr || past_of(point)->state != SharedPast::State::kRunning;
-    });
+    const auto next = choose_next();
     if (next == waiting_.end()) {
       return false;
     }
@@ -316,7 +338,7 @@ class StudyRunner {
                      .cpus = lane->cpus,
                      .folder = working_folder(),
                      .environment = environment_of_branch(folder_.path(), warms != nullptr)});
-    launches_.push_back({&point, std::move(lane), pid, warms, log_begins});
+    launches_.push_back({&point, std::move(lane), pid, warms, log_begins, results});
     return true;
   }
 
@@ -383,7 +405,7 @@ class StudyRunner {
   bool collect(const Launch& launch) {
     int status = 0;
     if (waitpid(launch.pid, &status, WNOHANG) == 0) {
-      launch.lane->tend(launch.warms != nullptr ? launch.warms->results : results_of(*launch.point));
+      launch.lane->tend(launch.results);
       return false;
     }
     if (launch.warms != nullptr) {
@@ -416,8 +438,7 @@ class StudyRunner {
     }
     if (SharedPast* past = past_of(&point); past != nullptr && !is_stopping_ && --past->runs_left == 0) {
       remove_warm_up(past->results);
-    } else if (past != nullptr && past->state == SharedPast::State::kUntimed &&
-               past->runs_left > 2 * lanes_->most_at_once()) {
+    } else if (past != nullptr && past->state == SharedPast::State::kUntimed && is_worth_a_warm_up(*past)) {
       past->learn_time_from(results_of(point));
     }
     if (!was_refused) {

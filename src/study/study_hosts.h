@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/coordinator/contact.h"
+#include "cluster/coordinator/hosts/contact.h"
 #include "study/run_sizes.h"
 
 namespace simclock::study {

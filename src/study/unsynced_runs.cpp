@@ -6,7 +6,7 @@
 #include "base/anchored.h"
 #include "base/file_descriptor.h"
 #include "cluster/agent/agent.h"
-#include "cluster/coordinator/local_agents.h"
+#include "cluster/coordinator/hosts/local_agents.h"
 #include "cluster/results/kept_setup.h"
 #include "cluster/results/results_folder.h"
 #include "cluster/store/disk.h"

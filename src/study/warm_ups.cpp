@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "cluster/coordinator/outline.h"
+#include "cluster/coordinator/resuming/outline.h"
 
 namespace simclock::study {
 namespace {

@@ -4,8 +4,10 @@
 
 namespace simclock::verdict {
 
-Finding pending(Checker checker) {
-  return {.detail = "its command has not been run; `simclock resume` runs it", .pending = std::move(checker)};
+Finding pending(Checker checker, std::optional<Bounds> bounds) {
+  return {.detail = "its command has not been run; `simclock resume` runs it",
+          .pending = std::move(checker),
+          .bounds = std::move(bounds)};
 }
 
 std::vector<std::string> ways_of_failing(const Finding& finding) {

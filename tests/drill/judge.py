@@ -10,7 +10,7 @@ from enum import Enum
 from itertools import accumulate, pairwise
 from typing import NamedTuple
 
-from drill.plan import CUT_PORTS, OUTAGE_MS, SENT_FILE, SIDES, SITE_LATENCY_MS, STORES, STORES_FILES, outages_of
+from drill.plan import CUT_PORTS, EPOCH, OUTAGE_MS, SENT_FILE, SIDES, SITE_LATENCY_MS, STORES, STORES_FILES, outages_of
 from drill.record import Record, outputs_in
 
 UPTIME_AT_START_NS = 100 * 10**9
@@ -19,6 +19,8 @@ PATH_NS = 2 * SITE_LATENCY_MS * 10**6
 RECONVERGE_NS = 50 * 10**6
 # For a client's own computing.
 SLACK_NS = 10**6
+# For a command of `at` to start and read.
+LOOK_NS = 50 * 10**6
 
 
 class Promise(Enum):
@@ -45,6 +47,10 @@ class Call(NamedTuple):
     value: int  # Negative if there was no answer.
 
 
+def guest_of(card: str) -> str:
+    return card.partition(".")[0]
+
+
 class Judge:
     def __init__(self, record: Record) -> None:
         self.record, self.plan = record, record.plan
@@ -61,6 +67,7 @@ class Judge:
             self._check_outages()
             self._check_stores()
             self._check_verdicts()
+            self._check_extras()
 
     def _expect(self, promise: Promise, holds: object, *detail: object) -> None:
         self.checks[promise] += 1
@@ -141,7 +148,7 @@ class Judge:
 
         with (self.record.hurt / "trace.csv").open() as trace:
             for row in csv.DictReader(trace):
-                sent, ends, fate = int(row["sent_ns"]), {row["src"], row["dst"]}, row["fate"]
+                sent, ends, fate = int(row["sent_ns"]), {guest_of(row["src"]), guest_of(row["dst"])}, row["fate"]
                 has_port = {int(row["src_port"]), int(row["dst_port"])} & set(CUT_PORTS)
                 is_named = has_port and all(ends & set(side) for side in SIDES)
                 fates[fate] += 1
@@ -176,6 +183,21 @@ class Judge:
             has_passed, has_completed = summary.get("verdict") == "passed", summary.get("status") == "completed"
             self._expect(Promise.VERDICT, has_passed == has_completed, summary.get("verdict"), summary.get("status"))
 
+    def _check_extras(self) -> None:
+        for path in self.record.hurt.glob("guests/hoard*/stdout"):
+            sums = re.findall(r"held (\d+) (\d+)\n", path.read_text())
+            self._expect(Promise.STATE, len(sums) >= self.plan.seconds, path.parent.name, "has said too little")
+            for then, now in sums:
+                self._expect(Promise.STATE, then == now, path.parent.name, then, now)
+        # What `at` reads lies between the counters of the store's lines before and after that instant.
+        for entry in self.record.entries("looked"):
+            output = (self.record.hurt / "guests" / entry["store"] / "stdout").read_text()
+            lines = [tuple(map(int, each)) for each in re.findall(r"(\d+) syncing \S+ (\d+)\n", output)]
+            instant = EPOCH * 10**9 + entry["instant"]
+            before = [counter for at, counter in lines if at < instant][-1]
+            after = next(counter for at, counter in lines if at > instant + LOOK_NS)
+            self._expect(Promise.STATE, before <= entry["counter"] <= after, entry, before, after)
+
     def _check_clients(self) -> None:
         counters: dict[tuple[str, str], list[Call]] = defaultdict(list)
         for path in sorted(self.record.hurt.glob("guests/client*/stdout")):
@@ -191,7 +213,9 @@ class Judge:
                     self._expect(Promise.STATE, SENT_FILE[int(line[3])] == int(line[4]), *where)
                 elif what == "answer":
                     server, key, increments = before[3:]
-                    counters[server, key].append(Call(int(before[0]), int(line[0]), increments == "1", int(line[3])))
+                    counters[guest_of(server), key].append(
+                        Call(int(before[0]), int(line[0]), increments == "1", int(line[3]))
+                    )
         self._expect(Promise.ANSWERS, len({server for server, _ in counters}) == 2, "a server was never reached")
         for name, calls in counters.items():
             self._check_counter(name, calls)

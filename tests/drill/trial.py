@@ -15,7 +15,7 @@ from random import Random
 from drill.desk import SECOND, Desk, GiveUp
 from drill.faults import FAULTS, LOSSY_FAULTS, inflict
 from drill.machines import BUILD, ROOT, SIMCLOCK, Command, Machine, cut, prepare_namespaces, shell
-from drill.plan import SECONDS_PER_STEP, SENT_FILE, scenario_of
+from drill.plan import SAVED_AT_MS, SECONDS_PER_STEP, SENT_FILE, STORES, outages_of, scenario_of
 from drill.record import Record
 
 HOST_TIMEOUT = 3
@@ -243,14 +243,21 @@ class Trial:
         desk, scenario = self.desk, ROOT / "scenario.yaml"
         client, store = (Path(shutil.copy(BUILD / f"tests/drill/drill_{name}", ROOT)) for name in ["client", "store"])
         (ROOT / "sent.bin").write_bytes(SENT_FILE)
-        scenario.write_text(json.dumps(scenario_of(self.plan, client, store, ROOT / "sent.bin")))
+        hoard = Path(shutil.copy(Path(__file__).with_name("hoard.py"), ROOT))
+        scenario.write_text(json.dumps(scenario_of(self.plan, client, store, hoard, ROOT / "sent.bin")))
         if self.plan.guests != "measured":
             desk.finish(desk.machine.start("run", scenario, "--cores", 1, "--out", ROOT / "calm"), 0)
             keep_results(ROOT / "calm", self.record.calm)
-        desk.keep_watch()
         flags = ["--placement", self.plan.placement, "--cores", 1, "--host-timeout", f"{HOST_TIMEOUT}s"]
-        flags += ["--checkpoint-every", "1s"]
-        desk.coordinate("run", scenario, "--cluster", desk.cluster_file(), "--out", desk.folder, *flags)
+        flags += ["--checkpoint-every", "1s", "--cluster", desk.cluster_file()]
+        has_state = self.plan.has_extras and self.plan.guests != "measured"
+        if has_state:
+            state = ROOT / "state"
+            desk.finish(desk.machine.start("run", scenario, *flags, "--until", f"{SAVED_AT_MS}ms", "--save", state), 0)
+            flags += ["--from", state]
+            desk.move_gate(SAVED_AT_MS * 10**6)
+        desk.keep_watch()
+        desk.coordinate("run", scenario, "--out", desk.folder, *flags)
         desk.await_that(desk.summary)
         desk.run_id = desk.summary().get("run", "")
         desk.settle()
@@ -269,6 +276,22 @@ class Trial:
         keep_results(desk.folder, self.record.hurt)
         desk.collect_without_each([[host] for host in self.hosts])
 
+    def look_back(self) -> None:
+        """With the commands that take a finished run."""
+        desk = self.desk
+        desk.finish(desk.machine.start("judge", desk.folder, "--scenario", ROOT / "scenario.yaml"), 0)
+        desk.finish(desk.machine.start("replay", desk.folder, "--cores", 1), 0)
+        # The stores are up again by then.
+        instant_ms = min(outages_of(self.plan).rack) + 1000
+        for store in STORES:
+            words = ["od", "-An", "-N8", "-td8", "/wal/counter"]
+            command = desk.machine.start("at", desk.folder, f"{instant_ms}ms", store, "--cores", 1, "--", *words)
+            desk.finish(command, 0)
+            self.record.note(
+                "looked", store=store, instant=instant_ms * 10**6, counter=int(command.text().split()[-1])
+            )
+        desk.finish(desk.machine.start("verify", desk.folder), 0)
+
     def carry_out(self) -> None:
         self.begin()
         for number, step in enumerate(self.plan.steps):
@@ -278,6 +301,8 @@ class Trial:
             getattr(self, step)()
         self.dice.seed(f"{self.plan.seed} end")
         self.end()
+        if self.plan.has_extras and self.plan.guests != "measured":
+            self.look_back()
         self.record.note("done")
 
 

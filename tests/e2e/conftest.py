@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import threading
 from pathlib import Path
 
 import pytest
@@ -15,8 +16,12 @@ from support.watched_rig import WatchedRig
 
 FAILED = pytest.StashKey[bool]()
 
-# A shell starts a job in the background with SIGINT ignored, and the commands under test would inherit that.
-signal.signal(signal.SIGINT, signal.default_int_handler)
+# A shell starts a job in the background with SIGINT ignored, as `nohup` does with SIGHUP, and the commands under test
+# would inherit that. A handler ends at an exec, so xdist's workers need none, and they may load this on another thread.
+if threading.current_thread() is threading.main_thread():
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
+        signal.signal(signal.SIGHUP, lambda *_: None)
 
 
 @pytest.hookimpl(hookwrapper=True)

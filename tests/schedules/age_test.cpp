@@ -1,6 +1,7 @@
 // A run's age costs nothing: what a takeover and `attach` read, how many files the hosts keep, and who counts.
 
 #include "cluster/detached/freeing.h"
+#include "cluster/detached/warden.h"
 #include "schedules/operating.h"
 
 namespace simclock::schedules {
@@ -182,6 +183,85 @@ TEST(Age, HostsRemoveOnlyWhatTwoMachinesKeep) {
     schedule.guests.time_for_interval = 1ms;
     schedule.expect_saved_to_the_end(seed < 4 ? attach(schedule, &one) : schedule.resume(&one));
     schedule.expect_saved_to_the_end(schedule.collect(&other));
+  });
+}
+
+TEST(Age, FreeNoticesThatAnArchiveHasLostWhatWasFreedEarlier) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    last_long(schedule);
+    detach(schedule);
+    schedule.run_for(3s);
+    Machine& one = schedule.world.add_machine("one");
+    Machine& other = schedule.world.add_machine("other");
+    free_at(schedule, one);
+    free_at(schedule, other);
+    free_at(schedule, one);
+    const uint32_t freed = schedule.ledger().shelf.freed_epoch;
+    ASSERT_GT(freed, 0U);
+    const std::string records = std::string(kResults) + "/records";
+    const auto files = other.disk.files_under(records);
+    const auto tape = std::ranges::find_if(files, [](const auto& file) { return file.first.ends_with(".tape"); });
+    std::string bytes = tape->second->bytes;
+    seed % 2 == 0 ? bytes.resize(bytes.size() / 2) : void(bytes[bytes.size() / 2] ^= 1);
+    other.disk.put(records + '/' + tape->first, bytes);
+    const Summary& refusal = schedule.finish(schedule.start_command(&other, [](const Invocation& invocation) {
+      return Summary{.status = "done", .reason = free_hosts(invocation, kRun)};
+    }));
+    EXPECT_NE(refusal.status, "done");
+    EXPECT_THAT(refusal.reason, HasSubstr("one:/"));
+    schedule.run_for(3s);
+    EXPECT_EQ(schedule.ledger().shelf.freed_epoch, freed);
+  });
+}
+
+// How many running hosts have each of the guests' final files, at the least.
+size_t copies_of_final_files(Schedule& schedule) {
+  size_t least = SIZE_MAX;
+  for (const StoredFile& file : schedule.ledger().outcome.value().files) {
+    size_t copies = 0;
+    for (HostId host = 0; host < schedule.hosts.size(); ++host) {
+      const Disk::File copy = schedule.hosts[host]->disk.find_synced(Audit::run_folder() + '/' + file.name);
+      copies += schedule.agents[host]->is_alive && copy && hash64(as_view(copy->synced_bytes)) == file.checksum ? 1 : 0;
+    }
+    least = std::min(least, copies);
+  }
+  return least;
+}
+
+TEST(Age, TheFilesOfAnEndedRunAreCopiedAgainAsItsHostsAreLost) {
+  for_each_seed(8, [](uint64_t seed) {
+    Schedule schedule(5, 5);
+    schedule.guests.repeat = seed % 4 < 2;
+    if (seed % 2 == 0) {
+      schedule.expect_saved_to_the_end(schedule.run());
+    } else {
+      detach(schedule);
+      schedule.expect_saved_to_the_end(attach(schedule));
+    }
+    const Duration between_looks = Warden::kTimeoutsBetweenLooks * schedule.ledger().charter.settings.host_timeout;
+    const uint64_t intervals_run = schedule.guests.intervals_run;
+    const Version ended = schedule.ledger().version;
+    schedule.crash(0);
+    schedule.run_for(between_looks / 2);
+    schedule.start_agent(0);
+    schedule.run_for(3 * between_looks);
+    EXPECT_EQ(schedule.ledger().version, ended) << "a reboot has disturbed the run";
+    for (int losses = 0; losses < 2; ++losses) {
+      HostId host = 0;
+      while (!schedule.agents[host]->is_alive ||
+             schedule.hosts[host]->disk.files_under(Audit::run_folder() + "/files").empty()) {
+        ++host;
+      }
+      schedule.crash(host);
+      schedule.wipe(host);
+      ASSERT_LT(copies_of_final_files(schedule), schedule.ledger().wanted_copies);
+      schedule.run_for(3 * between_looks + 30s);
+      EXPECT_GE(copies_of_final_files(schedule), schedule.ledger().wanted_copies);
+      EXPECT_FALSE(Audit::vote_of(*schedule.hosts.back()).ledger().custody.is_with_hosts());
+    }
+    EXPECT_EQ(schedule.guests.intervals_run, intervals_run);
+    schedule.expect_saved_to_the_end(schedule.collect());
   });
 }
 

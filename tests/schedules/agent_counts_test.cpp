@@ -38,6 +38,7 @@ void expect_few_in_a_recovery(size_t hosts, bool is_flat, bool is_resumed) {
   Command& run = schedule.run();
   schedule.run_until([&] { return run.summary.checkpoint_ns > 0; });
   // No recovery can do without restoring all workers then.
+  schedule.guests.chance_that_traffic_was_not_kept = 1;
   is_resumed ? schedule.world.kill(*run.process) : schedule.inflict(Fault::kWorkerDies, 0);
   schedule.kill_agent(1);
   schedule.run_for(is_resumed ? 1s : 0s);

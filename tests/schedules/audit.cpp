@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "base/error.h"
 #include "cluster/agent/agent.h"
 #include "cluster/protocol/lineage.h"
 #include "cluster/protocol/sealed_past.h"
@@ -250,6 +251,14 @@ void Audit::check_votes(Instant saved_until) {
   }
 }
 
+void Audit::note_summary_left_on(const Machine& machine) try {
+  if (const Disk::File file = machine.disk.find(fmt::format("{}/summary.json", kResults))) {
+    left_until_[&machine] = shown_until(from_json_text<Summary>(file->bytes, "the summary"));
+  }
+} catch (const InputError&) {
+  // No command can repeat a damaged one.
+}
+
 void Audit::on_shown(const Summary& summary) {
   const Instant saved = at_ns(summary.saved_until_ns);
   const Instant shown = shown_until(summary);
@@ -260,6 +269,10 @@ void Audit::on_shown(const Summary& summary) {
     check_votes(saved);
   }
   saved_until_ = std::max(saved_until_, saved);
+  // Guests' output is not synced. `attach` repeats the summary that it finds, until it has gathered the output again.
+  if (const auto left = left_until_.find(&world().machine()); left != left_until_.end() && left->second == shown) {
+    return;
+  }
   for (GuestId guest = 0; guest < toy_guests().count; ++guest) {
     std::string output = output_of(world().machine(), guest);
     EXPECT_GE(toy_guests().check_output(guest, output), records::interval_of(shown)) << "guest " << guest;

@@ -20,6 +20,8 @@ class Audit {
   void on_sent(const cluster::Order& order);
   void on_taken(const cluster::Order& order);
   void on_sent(const cluster::Notice& notice);
+  // Before a command starts on a machine that has lost power.
+  void note_summary_left_on(const Machine& machine);
   // On the thread of the command that shows it.
   void on_shown(const cluster::Summary& summary);
   // Of a run that has ended.
@@ -65,6 +67,7 @@ class Audit {
   cluster::Ledger committed_;               // The newest that a later one proves to be.
   Instant saved_until_;
   std::map<const Machine*, Instant> shown_until_;
+  std::map<const Machine*, Instant> left_until_;  // By the summary that outlasted a power loss.
   std::map<GuestId, std::string> saved_output_;
 };
 

@@ -35,6 +35,34 @@ TEST(Disks, ARunEndsWithTwoSoundCopiesOfLogsThatRottedOrWentUnseen) {
   });
 }
 
+// Checkpoints and final files are second names for what workers wrote there.
+TEST(Disks, RotInScratchIsFoundBeforeItsFileCountsAsACopy) {
+  Tally struck;
+  for_each_seed(16, [&](uint64_t seed) {
+    Schedule schedule(3);
+    schedule.guests.have_files = true;
+    schedule.guests.intervals = 20;
+    schedule.settings.checkpoint_every = 1ms + schedule.up_to(100ms);
+    Command& run = run_until_some_is_saved(schedule);
+    const HostId host = schedule.any_host();
+    Disk& disk = schedule.hosts[host]->disk;
+    // A pack of blocks or a catalog, before it has its second name or after.
+    const auto is_aim = [&](const auto& file) {
+      return file.first.find(seed % 2 == 0 ? "/blocks-" : "/catalog-") != std::string::npos &&
+             !file.second->bytes.empty() && file.second->names == 1 + seed / 2 % 2;
+    };
+    const auto has_aim = [&] {
+      return std::ranges::any_of(disk.files_under(Audit::run_folder() + "/scratch"), is_aim);
+    };
+    while (!has_aim() && schedule.world.scheduler.wait(&disk.writes, schedule.world.scheduler.now + 2s)) {
+    }
+    struck += has_aim() ? 1 : 0;
+    schedule.rot(host, "scratch/");
+    schedule.expect_saved_to_the_end(run);
+  });
+  struck.expect_at_least(12);
+}
+
 TEST(Disks, LogsThatHaveRottedOnEveryHostAreMendedFromTheirParity) {
   for_each_seed(50, [](uint64_t seed) {
     Schedule schedule(2);

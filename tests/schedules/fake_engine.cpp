@@ -68,6 +68,18 @@ struct HostEngine::State {
     Instant committed;
   };
 
+  void begin(std::map<uint32_t, std::unique_ptr<PeerLink>> given) {
+    for (uint32_t worker = 0; worker < job.plan.workers.size(); ++worker) {
+      if (job.plan.workers[worker].host == job.host) {
+        workers.emplace_back(job, worker, clock);
+      }
+    }
+    for (auto& peer : given) {
+      peers[peer.first].link = std::move(peer.second);
+    }
+    thread = std::jthread(std::bind_front(&State::run, this));
+  }
+
   void run(const std::stop_token& stop) {
     thread_id = gettid();
     try {
@@ -112,7 +124,12 @@ struct HostEngine::State {
       for (const GuestId guest : worker.guests) {
         const ToyGuests::Image& image = written[clock][guest] =
             toy_guests().checkpoints.at(folder.filename()).at(guest);
+        if (links.contains(guest)) {
+          ++toy_guests().guests_kept;
+          continue;
+        }
         links[guest] = image.link;
+        files ? files->restore(guest, image.file, *job.restore) : void();
         for (const PackId pack : image.packs) {
           const auto path = std::ranges::find(job.restore->packs, std::optional(pack), pack_at);
           ASSERT_NE(path, job.restore->packs.end()) << "workers were started without " << pack_name(pack);
@@ -140,7 +157,7 @@ struct HostEngine::State {
       Peer& peer = each.second;
       try {
         if (peer.link) {
-          if (!is_mute && std::exchange(peer.told, clock) != clock) {
+          if ((!is_mute || job.fellows.contains(each.first)) && std::exchange(peer.told, clock) != clock) {
             peer.link->send(bytes_of(clock));
           }
           peer.link->receive([&](ByteView message) {
@@ -166,7 +183,8 @@ struct HostEngine::State {
   // If they have a permit.
   [[nodiscard]] bool may_go_on() const {
     return clock < std::min({hold_at, job.stop_at, toy_guests().gate}) &&
-           std::ranges::none_of(peers, [this](const auto& peer) { return peer.second.clock < clock; });
+           std::ranges::none_of(neighbours,
+                                [this](uint32_t peer) { return peers.contains(peer) && peers.at(peer).clock < clock; });
   }
 
   // Returns whether there was anything to do.
@@ -213,6 +231,9 @@ struct HostEngine::State {
       for (uint32_t local = 0; const GuestId guest : worker.guests) {
         links[guest] = toys.record(worker.recorder, local++, guest, interval, links[guest]);
       }
+      if (!write_files(worker, interval)) {
+        return;
+      }
       toys.intervals_run += worker.guests.size();
       worker.recorder.close_interval(records::start_of(interval));
       Finished finished{worker.id, clock};
@@ -234,6 +255,18 @@ struct HostEngine::State {
     }
   }
 
+  // Returns whether the workers live on.
+  bool write_files(const Worker& worker, int64_t interval) try {
+    for (const GuestId guest : files ? worker.guests : std::vector<GuestId>{}) {
+      files->run(guest, interval, links[guest]);
+    }
+    return true;
+  } catch (const std::runtime_error& error) {
+    const bool is_full = dynamic_cast<const blocks::Keeper::FillsDisk*>(&error) != nullptr;
+    die({is_full ? Broken::Cause::kGuestsFillDisk : Broken::Cause::kWorkerDied, error.what()});
+    return false;
+  }
+
   // Each guest leaves one file, with its last link.
   std::vector<WrittenPack> leave_files(Worker& worker) {
     if (worker.guests.empty()) {
@@ -251,10 +284,11 @@ struct HostEngine::State {
       summer.add_sum(0, pack.add(block, true).sum);
       const ContentId file = summer.finish(contents.size());
       catalog.add(0, id, local);
-      catalog.end_file(file);
+      catalog.end_file(worker.guests[local], 1, file);
       using Kind = records::FileStep::Kind;
       worker.recorder.file_step({local, Kind::kBegin, S_IFREG | 0644, as_view("link")});
-      worker.recorder.file_step({local, Kind::kOnHosts, file.size, bytes_of(std::array{file.low, file.high})});
+      worker.recorder.file_step(
+          {local, Kind::kOnHosts, file.size, bytes_of(records::FileReference{file.low, file.high, 1})});
     }
     const auto [length, checksum] = pack.finish();
     return {{folder / pack_name(id), length, checksum}, catalog.finish()};
@@ -273,6 +307,8 @@ struct HostEngine::State {
         }
         answer.fits = false;
         answer.pieces.clear();
+      } catch (const std::runtime_error& damage) {
+        return die({Broken::Cause::kWorkerDied, damage.what()});
       }
       answer.went_on = WallClock::now();
       on_event(std::move(answer));
@@ -283,14 +319,17 @@ struct HostEngine::State {
     Random& random = world().random;
     answer.label.territory = job.plan.workers[worker.id].territory;
     answer.pieces.push_back(write_piece(order.folder / network_piece_name(worker.id), 1 + random.below(100)));
+    auto images_of_files =
+        files ? files->save(worker.guests, order.folder, answer) : std::map<GuestId, schedules::ToyFileImage>{};
     for (const GuestId guest : worker.guests) {
-      ToyGuests::Image image{links[guest], written[order.committed][guest].packs};
+      ToyGuests::Image image{links[guest], written[order.committed][guest].packs, std::move(images_of_files[guest])};
       std::erase_if(image.packs, [&](PackId) { return random.chance(0.3); });
       if (image.packs.empty() || random.chance(0.5)) {
         const PackId pack = *image.packs.insert(random.next()).first;
         answer.pieces.push_back(write_piece(order.folder / pack_name(pack), toy_guests().pack_bytes));
       }
-      answer.packs[guest] = image.packs;
+      answer.packs[guest].insert(image.packs.begin(), image.packs.end());
+      answer.memory_bytes[guest] = toy_guests().image_bytes;
       toy_guests().checkpoints[order.folder.filename()][guest] = written[order.at][guest] = image;
     }
   }
@@ -316,13 +355,15 @@ struct HostEngine::State {
   std::optional<CheckpointOrder> checkpoint;
   std::list<Worker> workers;
   std::map<GuestId, uint64_t> links;
+  std::unique_ptr<schedules::ToyFiles> files;
   std::map<Instant, Images> written;
+  std::set<uint32_t> neighbours = peers_of(job.plan, job.host);
   std::map<uint32_t, Peer> peers;
   std::vector<std::unique_ptr<PeerLink>> broken_links;
   std::error_code ignored;
   uint64_t pulse = 0;
   pid_t thread_id = 0;
-  CoreScheduler::Cores cores{job.cpus, CoreScheduler::Sharing::kPinned};
+  CoreScheduler::Cores cores{job.cpus};
   FileDescriptor bell{eventfd(0, EFD_NONBLOCK)};
   std::jthread thread;
 };
@@ -330,16 +371,48 @@ struct HostEngine::State {
 HostEngine::HostEngine(const HostJob& job, std::map<uint32_t, std::unique_ptr<PeerLink>> peers,
                        std::function<void(EngineEvent)> on_event, const std::optional<MemoryAddress>& /*shared*/)
     : state_(new State{job, std::move(on_event)}) {
-  for (uint32_t worker = 0; worker < job.plan.workers.size(); ++worker) {
-    if (job.plan.workers[worker].host == job.host) {
-      state_->workers.emplace_back(job, worker, state_->clock);
+  ++toy_guests().engines[&world().scheduler.process()];
+  if (toy_guests().have_files) {
+    state_->files = std::make_unique<schedules::ToyFiles>(job, state_->on_event);
+  }
+  state_->begin(std::move(peers));
+}
+
+void HostEngine::leave_plan() {
+  state_->thread.request_stop();
+  state_->ring();
+  state_->thread.join();
+  state_->peers.clear();
+  state_->broken_links.clear();
+}
+
+// Guests that are kept go on from what they are, so they give wrong results if they have run since the checkpoint.
+void HostEngine::take_plan(const HostJob& job, const Heirs& heirs, std::map<uint32_t, std::unique_ptr<PeerLink>> peers,
+                           const std::optional<MemoryAddress>& /*shared*/) {
+  const std::unique_ptr<State> earlier = std::move(state_);
+  state_.reset(new State{job, earlier->on_event});  // NOLINT(modernize-make-unique): it cannot make an aggregate.
+  EXPECT_EQ(earlier->clock, state_->clock);
+  EXPECT_FALSE(earlier->busy_until || earlier->checkpoint);
+  state_->began = earlier->began;
+  state_->are_alive = earlier->are_alive;
+  for (const auto& [heir, process] : heirs) {
+    if (job.plan.workers[heir].host == job.host) {
+      const auto worker = std::ranges::find(earlier->workers, process, &State::Worker::id);
+      ASSERT_NE(worker, earlier->workers.end());
+      for (const GuestId guest : job.plan.workers[heir].guests) {
+        if (std::ranges::count(worker->guests, guest) > 0) {
+          state_->links[guest] = earlier->links[guest];
+        }
+      }
     }
   }
-  for (auto& peer : peers) {
-    state_->peers[peer.first].link = std::move(peer.second);
+  if ((state_->files = std::move(earlier->files))) {
+    state_->files->keeper().note_restore(job.restore.value());
+    for (const auto& [guest, link] : earlier->links) {
+      state_->links.contains(guest) ? void() : state_->files->drop(guest);
+    }
   }
-  ++toy_guests().engines[&world().scheduler.process()];
-  state_->thread = std::jthread(std::bind_front(&State::run, state_.get()));
+  state_->begin(std::move(peers));
 }
 
 HostEngine::~HostEngine() {
@@ -354,9 +427,12 @@ CoreScheduler HostEngine::core_scheduler() { return {state_->cores, {}}; }
 void HostEngine::expect_state(uint64_t /*memory_bytes*/, const std::function<uint64_t()>& /*spare_bytes*/) {}
 bool HostEngine::give_up_spare_memory() { return false; }
 void HostEngine::expect_beats() {}
-void HostEngine::note_pieces(Instant /*committed*/, const std::vector<std::string>& /*paths*/) {}
 std::map<GuestId, uint64_t> HostEngine::bytes_in_blocks() const { return {}; }
 std::vector<TracedCall> HostEngine::last_calls(uint32_t /*worker*/, GuestId /*guest*/) const { return {}; }
+
+void HostEngine::note_pieces(Instant committed, const std::vector<std::string>& paths) {
+  state_->files ? state_->files->keeper().note_committed(committed, paths) : void();
+}
 
 void HostEngine::request_hold() {
   state_->is_asked_to_hold = true;
@@ -376,6 +452,7 @@ void HostEngine::checkpoint(network::CheckpointNumber number, Instant at, const 
                             uint64_t /*spare_bytes*/) {
   EXPECT_GE(at, state_->clock) << "workers have passed the checkpoint";
   EXPECT_GT(number, std::exchange(state_->last_ordered, number));
+  state_->files ? state_->files->keeper().begin_checkpoint(committed) : void();
   state_->checkpoint = {at, folder, committed};
   release();
 }

@@ -1,4 +1,4 @@
-// The loss of one share, which alone goes back to the checkpoint; and what may happen meanwhile.
+// The loss of shares, which alone go back to the checkpoint; and what may happen meanwhile.
 
 #include "schedules/schedule.h"
 
@@ -45,6 +45,25 @@ TEST(Replays, RepeatOnlyWhatWasLost) {
     ASSERT_EQ(run.summary.recoveries.size(), 1U);
     EXPECT_LT(run.summary.recoveries[0].guests_repeated, schedule.guests.count) << run.summary.recoveries[0].cause;
     EXPECT_GT(schedule.count<engine::Replayed>(), 0U);
+  });
+}
+
+TEST(Replays, RepeatOnlyWhatSeveralHostsHadThatAreLostTogether) {
+  for_each_seed(12, [](uint64_t seed) {
+    Schedule schedule(6, 6);
+    schedule.guests.count = 12;
+    schedule.guests.routers_in_a_ring = seed % 3 == 0 ? 12 : 0;
+    schedule.settings.host_timeout = RunSettings{}.host_timeout;
+    schedule.guests.chance_that_a_replay_differs = schedule.guests.chance_that_traffic_was_not_kept = 0;
+    Command& run = run_with_workers_everywhere(schedule);
+    // Neighbours in the list keep no copies for each other.
+    const HostId first = schedule.any_host();
+    for (const HostId host : {first, (first + 1) % 6}) {
+      seed % 2 == 0 ? schedule.kill_agent(host) : schedule.pause(*schedule.agents[host], 1h);
+    }
+    schedule.expect_saved_to_the_end(run);
+    ASSERT_EQ(run.summary.recoveries.size(), 1U);
+    EXPECT_LE(run.summary.recoveries[0].guests_repeated, schedule.guests.count / 2) << run.summary.recoveries[0].cause;
   });
 }
 

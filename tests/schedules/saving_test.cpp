@@ -333,6 +333,37 @@ TEST(Saving, WhatCollectCallsSavedStaysSoWhenOneOfTwoGoesOnAlone) {
   ahead.expect_at_least(3);
 }
 
+// The two cannot reach each other, so one goes on alone. A `resume` has the other accept a ledger of that time.
+TEST(Saving, CollectDoesNotCallLostWhatALoneHostNeverSaved) {
+  Tally short_of_shown;
+  for_each_seed(32, [&](uint64_t) {
+    Schedule schedule(2, 2);
+    schedule.guests.intervals = 1000;
+    schedule.guests.time_for_interval = 500ms;
+    Command& run = schedule.run();
+    await_saving(schedule, 2);
+    schedule.cut(*schedule.hosts[0], *schedule.hosts[1]);
+    const auto is_ahead = [](const Ledger& ledger) { return ledger.shown_until > ledger.saved_until + 300ms; };
+    ASSERT_TRUE(schedule.run_until([&] { return is_ahead(schedule.ledger()); }));
+    const HostId lone = *schedule.ledger().members().begin();
+    const auto others = [&] { return Audit::vote_of(*schedule.hosts[1 - lone]).ledger(); };
+    schedule.crash(run);
+    Command& resume = schedule.resume();
+    if (!schedule.run_until([&] { return is_ahead(others()) && others().members().size() == 1; }, 30s)) {
+      return;
+    }
+    schedule.crash(resume);
+    schedule.kill_agent(lone);
+
+    Command& collect = schedule.collect();
+    const Summary& summary = schedule.finish(collect);
+    EXPECT_EQ(summary.status, "interrupted") << summary.reason;
+    EXPECT_GE(at_ns(summary.saved_until_ns), others().announceable_until);
+    short_of_shown += collect.has_said("were never saved") && collect.has_said(host_name(lone)) ? 1 : 0;
+  });
+  short_of_shown.expect_at_least(3);
+}
+
 // All lose power while the ledger that proves a commit is on its way, and one host after another stays away.
 TEST(Saving, WhatCollectCallsSavedOutlastsAnyOneHost) {
   Tally uneven;

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "cluster/agent/agent.h"
 #include "cluster/detached/departure.h"
+#include "cluster/detached/warden.h"
 #include "cluster/protocol/epoch_driver.h"
 
 namespace simclock::schedules {
@@ -70,6 +71,7 @@ void Schedule::start_agent(HostId host) {
           stated_racks[host]);
       const FileDescriptor listener = listen_on({hosts[host]->name, kPort});
       Caretakers caretakers(agent);
+      const Warden warden(agent);
       departures_[agents[host]] = [&] { return depart(agent, caretakers); };
       listening.insert(agents[host]);
       agent.serve(listener);
@@ -106,6 +108,9 @@ void Schedule::terminate(HostId host) {
 Command& Schedule::start_command(Machine* machine, Body body) {
   if (machine == nullptr) {
     machine = &world.add_machine(fmt::format("desk{}", commands.size()));
+  }
+  if (std::exchange(machine->disk.has_lost_power, false)) {
+    audit.note_summary_left_on(*machine);
   }
   machine->disk.put("/cluster.yaml", cluster_file);
   machine->disk.put("/key", generate_key_text());

@@ -9,7 +9,7 @@
 #include <typeindex>
 
 #include "base/disk_reserve.h"
-#include "cluster/coordinator/commands.h"
+#include "cluster/coordinator/commands/commands.h"
 #include "schedules/audit.h"
 #include "schedules/seeds.h"
 #include "schedules/toy_guests.h"

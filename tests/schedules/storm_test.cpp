@@ -29,6 +29,22 @@ TEST(Storms, OneHostsFailureAmongThreeOrMoreAlwaysRecovers) {
   restores.expect_at_least(75);
 }
 
+TEST(Storms, NoBlockIsFreedWhileAFileOrACheckpointRefersToIt) {
+  Tally restored;
+  for_each_seed(16, [&](uint64_t) {
+    Schedule schedule(3);
+    schedule.guests.have_files = true;
+    schedule.guests.intervals = 80;
+    schedule.settings.checkpoint_every = 1ms + schedule.up_to(300ms);
+    schedule.run();
+    schedule.storm(kFirstLossOfData);
+    schedule.heal();
+    schedule.expect_saved_to_the_end(schedule.resume());
+    restored += schedule.guests.files_restored;
+  });
+  restored.expect_at_least(30);
+}
+
 TEST(Storms, OneCoordinatorOutlastsOneFaultAfterAnother) {
   for_each_seed(20, [](uint64_t) {
     Schedule schedule(3);

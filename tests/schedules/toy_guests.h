@@ -10,6 +10,7 @@
 #include "engine/host_engine.h"
 #include "records/format/interval.h"
 #include "records/recorder.h"
+#include "schedules/toy_files.h"
 #include "schedules/world/world.h"
 
 namespace simclock::schedules {
@@ -27,6 +28,7 @@ struct ToyGuests {
   struct Image {
     uint64_t link = 0;
     std::set<engine::PackId> packs;
+    ToyFileImage file;
   };
   struct Segment {
     std::vector<GuestId> guests;
@@ -48,7 +50,9 @@ struct ToyGuests {
   Duration time_for_interval = 60ms;  // At most.
   Instant gate = kNever;              // No worker passes it.
   bool has_large_file = false;        // Which is sent apart from the setup.
+  bool have_files = false;            // See ToyFiles.
   uint64_t pack_bytes = 100;
+  uint64_t image_bytes = 0;  // That each guest is said to have. Large ones are copied ahead of a move.
   double chance_that_a_replay_differs = 0.05;
   double chance_that_traffic_was_not_kept = 0.02;
   std::map<const Machine*, WorkerFaults> faults;
@@ -58,7 +62,9 @@ struct ToyGuests {
   std::map<std::string, std::map<GuestId, Image>> checkpoints;
   std::map<std::string, uint64_t> piece_checksums;  // By the last two names of their paths.
   std::map<const Process*, uint32_t> engines;       // That are running.
+  uint64_t guests_kept = 0;                         // In their workers, from one plan to the next.
   uint64_t restores = 0;
+  uint64_t files_restored = 0;
   uint64_t intervals_run = 0;  // Summed over guests.
 };
 

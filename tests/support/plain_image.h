@@ -34,7 +34,7 @@ class PlainImage final : public ByteSink, public BlockSink, public ByteSource, p
       read(mutable_bytes_of(has_data));
       blocks::Block bytes{};
       read(MutableByteView(bytes).first(has_data ? bytes.size() : 0));
-      block = kernel::store_block(bytes.data(), 0);
+      kernel::store_blocks(bytes, 0, {&block, 1});
     }
   }
   [[nodiscard]] size_t unread() const { return text.size() - read_; }

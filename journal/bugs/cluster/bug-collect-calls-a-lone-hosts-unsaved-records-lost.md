@@ -1,14 +1,12 @@
-# `collect` calls a lone host's unsaved records lost
+# `collect` called a lone host's unsaved records lost
 
-This is open. The storm's seed 752897 showed it on the code that first merged old logs, and a model diagnosed it from the seed's log. No fix has been tried.
+The storm's seed 752897 showed it on the code that first merged old logs. Later code no longer met it at that seed, so the test `Saving.CollectDoesNotCallLostWhatALoneHostNeverSaved` builds the case by hand.
 
-**Shows as:** two hosts cannot reach each other, and `host0` goes on alone. A `resume` then has `host1` accept the ledger that votes it out, which shows 1.5 s and calls 0.7 s saved.
-With `host0` lost, `collect` gets those 0.7 s from `host1`. But it fails, and says that records were saved until 1.5 s. Nothing saved is lost.
+**Showed as:** two hosts cannot reach each other, and `host0` goes on alone. A `resume` then has `host1` accept a ledger of that time, which shows 0.5 s and calls 0.1 s saved.
+With `host0` lost, `collect` failed, and said that records were saved until 0.4 s. The hand-built case was worse than the seed's: it gathered nothing at all, though `host1` had the 0.1 s.
 
-**Cause:** `gather_saved` holds what it has gathered against the ledger's `shown_until`. That is right for a run that has only ever had one host, but here the rest was never saved.
+**Cause:** `gather_saved` read every log that the ledger names, and held the result against the ledger's `shown_until`. Once a log was missing, it also showed only packets whose fates it had, and that cost the last saved interval.
 
-**The fix to try:** if the ledger's only member does not answer, hold the records against `saved_until`, and report the rest as a warning that names that host.
+**Fix:** if the ledger's only member does not answer, `collect` cuts the ledger back to its saved part before it reads anything. A warning names the host that has the rest.
 
-## The count of seeds
-
-About 53,000 new seeds from 700000 ran over a dozen builds, as the code changed. Besides this one, two failed, and both are mended: 740366, and 729143, in which a run could not be resumed after its hosts fell silent while its final files were fetched.
+**A wrong try:** we first gave the cut ledger no checkpoint. Records are final only up to the checkpoint, so 2 of the first 24 seeds still gathered nothing. It now gets the one from which the first unsaved epoch went on. 400 seeds pass.

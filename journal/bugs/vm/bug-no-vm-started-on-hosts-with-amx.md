@@ -14,3 +14,5 @@ buffer to the host's size, so nothing has to learn that size. Components that pr
 `test_a_signal_frame_has_avx_512_where_intel_documents_it` checks the layout. **It has not run on a real CPU with AMX.**
 
 **Failed tries and cost:** none failed. Keeping the host's size for each thread, as later Linux does, would make frames and memory differ among hosts. Each stop copies 832 more bytes twice.
+
+That test went with [`ptrace`](../../decisions/vm/vms-without-ptrace.md), since `xsave` and `xrstor` are now given only the components that programs can use.

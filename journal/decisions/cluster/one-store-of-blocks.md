@@ -60,7 +60,9 @@ Nor is a block found that the later host writes after it has looked at the pack.
 - We took collecting for something that gives room. A review showed it filling a small disk to the last byte: it writes first, and a pack that a checkpoint has too frees nothing.
 - The stand-in for the engine in the storm replaces the real one function by function, so a new function linked without complaint and ran on the wrong state.
 
-## What is left
+## What was left in 0.15.0
+
+[Borrowing pages](borrowing-pages.md) takes up the first three.
 
 - A copy or a move sends whole packs, even if the other host has some of their blocks. A worker's guests that write at the same time share packs, so a host that takes one of them fetches the others' blocks too.
 - Guests' memory could use the same store, and so be shared across workers. VMs' disks could too.

@@ -29,4 +29,4 @@ A study assumed 12 MB a guest and no disk, so five of six runs failed with `does
 - An agent that restarts has the new build, and cannot serve an old run. It would have to keep the old agent too, and pass connections on to it.
 - `--disk` refuses no write, so a run can pass it between two looks.
 - A study's lanes get their width before any run is measured, so runs that are far smaller than 12 MB a guest go no wider than before.
-- Runs that differ only after a `when` share a warm-up only once a first run has found the instant, and enough runs are left. The warm-up would have to stop by the cue itself.
+- Runs that differ only after a `when` share a warm-up only once a first run has found the instant, and enough runs are left. The warm-up would have to stop by the cue itself. (Later, two runs became enough, the others wait for the first if there is other work, and commands that start late may differ too.)

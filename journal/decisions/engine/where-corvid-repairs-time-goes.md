@@ -5,7 +5,7 @@
 Written before the machine was borrowed. **Does corvid-repair run at its full size on the defaults, and where does its time go?** It needs a whole machine for half an hour or more. The largest that we could have
 has 32 cores, 64 GiB of memory and 24 GB of free disk. Several smaller ones would not do, since [a data centre on hosts that are 2 ms apart](the-missing-time.md) has a slowdown of 300 to 500 while it is busy.
 
-**It does not fit there.** The largest size that we ran to its end has 420 OSDs and 309 GB. Each table is one run with `--hosts 2` and no link-time optimisation, printed by `benchmarks/time_table.py`.
+**It does not fit there,** but [it has since run on a larger one](#the-full-size-to-its-end). The largest size that we ran to its end there has 420 OSDs and 309 GB. Each table is one run with `--hosts 2` and no link-time optimisation, printed by `benchmarks/time_table.py`.
 
 ## How to read the tables
 
@@ -94,3 +94,72 @@ with a slowdown of 12 in the repair. Whether 60 GB of disk holds its checkpoints
 and the rest must wait for them. The clock was at some worker's own work for over 85% of the run. So more cores or better dealing gain little. What is left is cheaper steps, and a rule that lets guests run further ahead.
 
 We had expected the disks to hold the load back. They took 2% of the cores' time, while forwarding packets took 26% of the load's critical path.
+
+## The full size on a machine of 125 GB, which it had to share
+
+A second try, with 0.15.0 on 32 cores, ran beside a dozen compilers, though at a higher priority. We stopped it at 28.1 virtual seconds, a quarter of the way through its load.
+
+| | Starting | Loading | Loading, as the other work grew |
+| --- | --- | --- | --- |
+| Virtual s | 24.6 | 3.0 | 0.5 |
+| Wall s | 216 | 300 | 215 |
+| Slowdown | 8.8 | 100 | 397 |
+| The limit, s | 60 | 45 | 14 |
+| Workers: computing | 31% | 12% | 5% |
+| The clock waited for keeping step | under 4% | 32% | 59% |
+
+We had guessed that a higher priority would protect it. It did not: whichever worker has lost its core holds all the others, 45,000 times in each virtual second.
+It held 79 GB of memory. Each host had 21 GB of checkpoints, in a chain whose last three links had 5 to 6 GB each, so 0.15.0 would not have kept its checkpoints within 60 GB of disk.
+
+## Two long runs on a quiet machine
+
+Written before the machine was borrowed. **Does corvid-mesh run to its end at 1,000 nodes, and what slowdown has corvid-repair's small size with `random` bytes on eight agents that are 200 µs apart?**
+Garage and its native twin also run there, since `calibrate` needs a quiet machine. Each of the two needs all the cores of a quiet machine for longer than a benchmark's run may last, and the section above shows what other work does to such a figure. One machine of 32 cores answers both.
+corvid-vms, which needs a quiet machine too, runs there last: undisturbed, and then through a killed host.
+
+Each is one run, on a virtual machine from which the hypervisor took 3 to 26% of the cores.
+
+| Run | Build | Result |
+| --- | --- | --- |
+| 120 OSDs, `random`, eight agents 200 µs apart | 1424b75f | It passed in 922 s. The slowdown was 10 while calm, 70 to 250 in the load, and about 15 from the loss until healed. But the disk held only 48 MB for each OSD, a fifth of the target's, and more data means more of the slow steps. |
+| The mesh of 1,000 | 1424b75f | We stopped it after 20 minutes of running, at 81.5 virtual seconds and 109 million packets, with up to 55 GB of memory. Programs took 70% of the path. Its builder had not yet printed that the cluster was whole, and we do not know what it waited for. |
+| corvid-vms | 462bbd98 | The loaded slowdown was 7.8, and the whole command took 97 s. |
+| corvid-vms, with the host of all its guests killed at 5.1 s | 462bbd98 | It had the same digest, aa642a48…, and the recovery took 13.3 s. |
+
+Our first try of corvid-vms got only 4.5 cores, and a slowdown near 60. We had paused the mesh beside it, and the likely cause is that a paused run keeps its claim on the cores. The two runs above did not see those claims.
+
+## The full size, to its end
+
+6fc382a4 ran `simclock run examples/corvid/repair.yaml --hosts 2` on 32 cores with 125 GB of memory and 64 GB of free disk, at a raised priority, with no build or test beside it. It passed its three checks with the digest 6d209f65…, over 744 million packets.
+The peak was 82 GB of memory and 54 GB of disk. Ceph marked the rack out after 21.5 s and healed after 39.5 s. Requests took 0.90 ms at the median and 2.4 ms at the 99th percentile before the loss, and 0.91 ms and 8.3 s during the repair.
+
+| | Starting | Loading | Before the loss | Until the OSDs are out | While data moves | Reading back | Saving the results | The whole run |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Virtual s | 28.4 | 15.2 | 10.0 | 21.5 | 18.0 | 2.0 | 0.0 | 95.1 |
+| Wall s | 254.3 | 625.5 | 78.0 | 195.8 | 464.2 | 50.0 | 22.1 | 1689.7 |
+| Slowdown | 8.97 | 41.04 | 7.79 | 9.10 | 25.77 | 25.38 |  | 17.77 |
+| The limit, s | 66.6 | 196.0 | 8.7 | 19.0 | 46.6 | 9.2 | 2.5 | 348.5 |
+| Half of the workers done, s | 90.6 | 293.7 | 13.3 | 28.5 | 69.5 | 14.5 | 2.8 | 517.5 |
+| 90% done, s | 99.9 | 306.5 | 14.1 | 30.9 | 75.8 | 15.8 | 2.8 | 541.4 |
+| The last done, s | 126.9 | 313.0 | 16.5 | 40.6 | 77.1 | 16.4 | 2.8 | 572.5 |
+| Workers: computing | 28% | 27% | 9% | 9% | 8% | 14% | 1% | 19% |
+| Workers: forwarding packets | 1% | 8% | 1% | 1% | 2% | 4% | 0% | 4% |
+| Workers: writing records and checkpoints | 2% | 2% | 3% | 1% | 2% | 3% | 97% | 2% |
+| Workers: waiting for their own host's | 34% | 35% | 43% | 44% | 44% | 40% | 1% | 39% |
+| Workers: waiting for other hosts' workers | 35% | 28% | 44% | 45% | 44% | 38% | 1% | 37% |
+| Workers: waiting for the coordinator | 0% | 0% | 0% | 0% | 0% | 0% | 0% | 0% |
+| Cores: agents sending, hashing and copying | 2% | 2% | 4% | 3% | 2% | 3% | 5% | 2% |
+| Cores: waiting for a disk | 1% | 1% | 5% | 1% | 1% | 1% | 1% | 1% |
+| Cores: stolen by a hypervisor | 1% | 0% | 0% | 2% | 6% | 0% | 0% | 2% |
+| The clock waited for | programs 59%, kernel 17%, pricing 5%, keeping_step 5% | kernel 39%, programs 32%, network 19%, keeping_step 6% | programs 47%, kernel 22%, keeping_step 15%, network 5% | programs 48%, kernel 21%, keeping_step 19%, network 6% | programs 31%, kernel 29%, keeping_step 28%, network 7% | kernel 49%, programs 26%, network 10%, keeping_step 6% | finishing 100% | programs 38%, kernel 30%, keeping_step 14%, network 11% |
+| Of that, for guests | mon 8%, pool 4% |  | osd15 1% | osd15 3% | osd15 1% |  |  | mon 1% |
+| Why the last worker was last | Waiting for others | All were about as busy | Waiting for others | Waiting for others | Waiting for others | Waiting for others | Waiting for others | Waiting for others |
+
+**From the loss until healed the slowdown was 16.7, so the target of 15 is missed.** It was 9.1 until the OSDs were out, and about 30 in the six seconds in which most data moved.
+
+From 84.4 to 89.8 virtual seconds little data moved, but the slowdown was 50 to 130, where it was 4 to 10 just before and after. The hypervisor was then taking 12 to 15% of the machine, while three quarters of it were idle. Without that spell the figure would be near 12, but that is an estimate and not a run.
+We guessed that sleeping cores woke slowly, and kept all of them awake for 9 s with loops of the lowest priority. The hypervisor then took 24 to 31%, and the run was slower still. So the machine under ours was simply full. Those 9 s are in the figure.
+
+A second run, of 8d8cb121, was to settle it. The hypervisor took 16% of the cores during its load, which then had a slowdown of 91 against 41. We stopped it at 35.5 virtual seconds, after 15 minutes, since it could not have ended in the time that we had the machine.
+
+What stands in the way is unchanged: the workers work for 11% of the repair, and every stall of one core stops them all. The limit for those 39.5 virtual seconds is 66 s, or a slowdown of 1.7.

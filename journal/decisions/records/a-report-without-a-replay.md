@@ -27,4 +27,4 @@ What is left is flat: the queue takes 27%, routes 21%, and cold ports most of th
 - A packet could pass a router of two links without queueing. That would spare about a third of corvid-wan's events, and none of corvid-dc's.
 - A packet that arrived in the least possible time never waited, so its hops need no replay. But one that did wait needs all the packets around it.
 
-The design that would meet the target splits the ports among threads, as the engine does. That means running the engine's own forwarders on the trace.
+We then thought that only splitting the ports among threads would meet the target. [Splitting the time](hops-in-stretches.md) was simpler.

@@ -6,3 +6,5 @@ By its source, `fio` first calibrates the time stamp counter, in 51 loops of 1.2
 `--clocksource=clock_gettime` did not end within 15 s either.
 
 Two ways out were weighed, and neither was built. Dearer reads in a tight loop would trade accuracy for speed. A clock that translated code reads by itself could run ahead of the next thread's, since a thread runs before it pays.
+
+Since [VMs run without `ptrace`](vms-without-ptrace.md), the same command takes 11 CPU seconds, and 4.5 with `rdtsc` as a jump into the kernel, both on a busy machine. Neither way out was needed.

@@ -102,7 +102,7 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
       const std::optional<Stall> stall = watch.look_at_disk_waits(WallClock::now());
       // An answer to the roll call does for a heartbeat.
       const Duration quiet_for = WallClock::now() - answered_roll_at.load();
-      if (!stall && quiet_for < longest_rest / 2) {
+      if (!stall && quiet_for < longest_rest) {
         rest = longest_rest - quiet_for;
       } else {
         stall ? session->tell({}, *stall) : session->tell({}, Heartbeat{});

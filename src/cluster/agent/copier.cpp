@@ -11,6 +11,7 @@
 #include "cluster/agent/file_answer.h"
 #include "cluster/agent/machine.h"
 #include "cluster/agent/rereading.h"
+#include "cluster/agent/thin_fetch.h"
 #include "cluster/protocol/election.h"
 
 namespace simclock::cluster {
@@ -32,6 +33,10 @@ struct Unreachable : std::exception {
 std::filesystem::path folder_beside(const std::filesystem::path& own, HostId other) {
   const std::filesystem::path agents = own.parent_path().parent_path().parent_path();
   return agents / host_name(other) / own.parent_path().filename() / own.filename();
+}
+
+bool can_do_without(Obtain::Purpose purpose) {
+  return purpose == Obtain::Purpose::kNewCheckpoint || purpose == Obtain::Purpose::kAhead;
 }
 
 size_t threads_worth_using(const Obtain& request) {
@@ -86,9 +91,8 @@ void Copier::obtain(Obtain request) {
                  ? throw
                  : Obtained{.id = request.id, .fits = false};
     } catch (const std::system_error& error) {
-      return request.purpose == Obtain::Purpose::kNewCheckpoint && is_lack_of_room(error)
-                 ? Obtained{.id = request.id, .fits = false}
-                 : throw;
+      return can_do_without(request.purpose) && is_lack_of_room(error) ? Obtained{.id = request.id, .fits = false}
+                                                                       : throw;
     }
   });
 }
@@ -146,6 +150,7 @@ Obtained Copier::obtain_all(const Obtain& request, const std::stop_token& stop) 
   }
   // Only a growing log is soon wanted from the same host again.
   const bool is_live = request.purpose == Obtain::Purpose::kLiveLog;
+  known_packs_.expect_changes();
   std::vector<RemoteFiles> remotes;
   const size_t threads = is_live ? 1 : std::max(threads_, threads_worth_using(request));
   while (!is_live && remotes.size() < threads) {
@@ -158,12 +163,13 @@ Obtained Copier::obtain_all(const Obtain& request, const std::stop_token& stop) 
   } catch (const Missing& missing) {
     return Obtained{request.id, missing.what()};
   }
+  // What is fetched ahead is synced too, or the syncs of the move would wait for it while the clock stands still.
   if (request.purpose != Obtain::Purpose::kRestore) {
     std::vector<std::string> names;
     for (const Wanted& wanted : request.files) {
       names.push_back(wanted.file.name);
     }
-    store_.sync(names);
+    request.purpose == Obtain::Purpose::kAhead ? store_.write_out(names) : store_.sync(names);
   }
   return Obtained{request.id};
 }
@@ -188,7 +194,7 @@ void Copier::await_room_of_old_files() {
 void Copier::demand_room(Obtain::Purpose purpose, uint64_t bytes) {
   const auto fits = [&] {
     const DiskSpace space = disk_space(store_.folder());
-    const auto kept = purpose == Obtain::Purpose::kNewCheckpoint ? kept_from_checkpoints : kept_from_recoveries;
+    const auto kept = can_do_without(purpose) ? kept_from_checkpoints : kept_from_recoveries;
     return space.free_bytes >= bytes + kept(space.size_bytes, stocktaker_.file_bytes());
   };
   if (purpose == Obtain::Purpose::kLiveLog) {
@@ -224,21 +230,30 @@ void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
   const size_t calls_that_may_fail = purpose == Obtain::Purpose::kRestore ? 0 : 1;
   const auto fetch = [&](HostId source) {
     const bool is_member = std::ranges::count(wanted.sources, source) > 0;
-    try {
+    const auto ask = [&](const ReadRequest& request, const TakeChunk& take) {
+      return is_member ? remote.read(source, request, take, stop) : detour_.read(source, request, take, stop);
+    };
+    const auto fetch_as = [&](bool is_thin) {
       return !stop.stop_requested() && store_.fetch(file, [&](uint64_t offset, const auto& on_chunk) {
         const auto take = [&](ByteView chunk) {
           demand(chunk.size());
           on_chunk(chunk);
         };
         demand(file.length - offset);
+        if (is_thin) {
+          return offset == 0 && fetch_thinly(file, known_packs_, ask, take);
+        }
         ReadRequest request{file.name, offset, file.length - offset};
         // So that parity which is not its own spoils no sound log. A growing one is asked for too often to check it
         // all.
         if (purpose == Obtain::Purpose::kKeep && file.name.starts_with(kLogsFolder)) {
           request.checksum = file.checksum;
         }
-        return is_member ? remote.read(source, request, take, stop) : detour_.read(source, request, take, stop);
+        return ask(request, take);
       });
+    };
+    try {
+      return (is_member && may_be_fetched_thinly(file, known_packs_) && fetch_as(true)) || fetch_as(false);
     } catch (const NetworkError& error) {
       source_order_.note_out_of_reach(source);
       // A cut between members matters most.

@@ -5,6 +5,7 @@
 #include "cluster/agent/detour.h"
 #include "cluster/agent/stocktaker.h"
 #include "cluster/store/file_store.h"
+#include "cluster/store/known_packs.h"
 #include "cluster/transport/mailbox.h"
 #include "cluster/transport/source_order.h"
 
@@ -46,6 +47,7 @@ class Copier {
   size_t threads_;
   RemoteFiles live_logs_;
   SourceOrder source_order_;
+  KnownPacks known_packs_{store_.folder()};
   MailboxThread lane_;
 };
 

@@ -8,8 +8,6 @@ namespace {
 
 using engine::CoreScheduler;
 
-// A worker that is woken by its own host process, or by the last holder of its core, waits until that one is asleep.
-constexpr Duration kWaitOfATurn = 5us;
 constexpr int kPartsOfWhichOneIsBorne = 10;
 // Moving costs a cold cache, which is far less than one time slice.
 constexpr Duration kLossWorthMoving = 2ms;
@@ -39,8 +37,7 @@ void CoreKeeper::count_waits(Duration span) {
     const Waits now = place.pid == 0 ? Waits{} : machine_.waits_of(place.pid);
     const Waits before = std::exchange(waits_[worker], now);
     if (const int seat = place.last_seat; seat != CoreScheduler::kNoSeat && before.turns > 0 && now.turns > 0) {
-      const auto turns = static_cast<int64_t>(now.turns - before.turns);
-      lost_[seat] += std::max(now.queued - before.queued - turns * kWaitOfATurn, 0ns);
+      lost_[seat] += now.lost_to_strangers_since(before);
     }
   }
   for (Duration& lost : lost_) {

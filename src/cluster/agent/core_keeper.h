@@ -11,11 +11,7 @@ namespace simclock::cluster {
 // time, and all the others then wait. No I/O.
 class CoreKeeper {
  public:
-  // Totals for a thread.
-  struct Waits {
-    Duration queued{};  // Ready to run, while something else had the core.
-    uint64_t turns = 0;
-  };
+  using Waits = engine::CoreWaits;
 
   class Machine {
    public:

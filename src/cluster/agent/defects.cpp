@@ -38,7 +38,7 @@ std::optional<std::string> find_defect() {
 }
 
 std::optional<std::string> find_defect_for_vms() {
-  constexpr int kGetMdwe = 66, kDeniesExecution = 1, kNoMemfdRuns = 2, kOnlyRootTraces = 2;
+  constexpr int kGetMdwe = 66, kDeniesExecution = 1, kNoMemfdRuns = 2;
   if (!may_fix_addresses()) {
     return "it refuses personality(ADDR_NO_RANDOMIZE), without which VMs do not repeat";
   }
@@ -47,9 +47,6 @@ std::optional<std::string> find_defect_for_vms() {
   }
   if (sysctl_at("/proc/sys/vm/memfd_noexec") == kNoMemfdRuns) {
     return "its vm.memfd_noexec forbids running a VM's kernel; set it to 0 or 1, or use process guests";
-  }
-  if (sysctl_at("/proc/sys/kernel/yama/ptrace_scope") >= kOnlyRootTraces + (geteuid() == 0 ? 1 : 0)) {
-    return "its kernel.yama.ptrace_scope forbids tracing a VM's programs; set it to 0 or 1, or use process guests";
   }
   return std::nullopt;
 }

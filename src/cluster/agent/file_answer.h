@@ -7,6 +7,7 @@
 #include "base/stream_hash.h"
 #include "cluster/store/volume.h"
 #include "cluster/transport/greeting.h"
+#include "cluster/transport/skipped_bytes.h"
 
 namespace simclock::cluster {
 
@@ -27,6 +28,7 @@ class FileAnswer {
   [[nodiscard]] bool read(uint64_t offset, uint64_t length, const Send& take) const;
   // Returns false if the file cannot have the request's checksum.
   bool go_on_checking();
+  void pass_on(ByteView chunk, const Send& send);
   // Returns false if no other volume has the log.
   bool turn_to_next_volume();
 
@@ -36,6 +38,8 @@ class FileAnswer {
   std::optional<std::vector<FilePlace>> other_places_;
   std::optional<bool> mends_;
   StreamHash checked_;
+  size_t stretches_passed_ = 0;
+  SkippedBytes skipped_;
 };
 
 }  // namespace simclock::cluster

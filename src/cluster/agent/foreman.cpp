@@ -3,17 +3,25 @@
 #include <algorithm>
 
 namespace simclock::cluster {
+namespace {
+
+constexpr const char* kCannotGoOn = "its workers cannot go on as they are";
+
+}  // namespace
 
 Foreman::Foreman(const Assignment& assignment, FileStore& store, Copier& copier, Stocktaker& stocktaker,
                  PeerLinks& peers, const Start& start)
     : shares_(start.replay ? start.replay->shares_on(assignment.session->host).size() : 1),
+      replaying_(start.replay.value_or(Replay{}).lost_on(assignment.session->host)),
       log_(assignment, store),
       workplace_{assignment,          store, copier, stocktaker, peers, log_, std::bind_front(&Foreman::tell, this),
                  leaving_.get_token()} {
   const HostId host = assignment.session->host;
-  if (const auto share = start.replay ? start.replay->lost : host;
-      share && (!start.replay || start.replay->homes.at(*share) == host)) {
-    runners_[*share] = std::make_unique<Runner>(workplace_, start, *share);
+  if (start.handover && start.handover->kept.contains(host)) {
+    return;
+  }
+  for (const Share share : start.replay ? start.replay->lost_on(host) : Shares{host}) {
+    runners_[share] = std::make_unique<Runner>(workplace_, start, share);
   }
 }
 
@@ -21,13 +29,22 @@ void Foreman::go_on(const Start& start, Runners survivors) {
   if (std::exchange(has_gone_on_, true)) {
     return;
   }
-  for (const Share share : start.replay ? start.replay->shares_on(workplace_.assignment.session->host) : Shares{}) {
+  const HostId host = workplace_.assignment.session->host;
+  if (start.handover && start.handover->kept.contains(host)) {
+    auto survivor = survivors.extract(start.handover->kept.at(host));
+    survivors.clear();  // It may need their cores.
+    if (!survivor || !survivor.mapped()->take_plan(workplace_, start)) {
+      return workplace_.assignment.tell(Trouble{Trouble::Kind::kCannotReplay, kCannotGoOn});
+    }
+    runners_[host] = std::move(survivor.mapped());
+  }
+  for (const Share share : start.replay ? start.replay->shares_on(host) : Shares{}) {
     if (runners_.contains(share)) {
       continue;
     }
     auto survivor = survivors.extract(share);
     if (!survivor || !survivor.mapped()->move_to(workplace_, start)) {
-      return workplace_.assignment.tell(Trouble{Trouble::Kind::kCannotReplay, "its workers cannot go on as they are"});
+      return workplace_.assignment.tell(Trouble{Trouble::Kind::kCannotReplay, kCannotGoOn});
     }
     runners_.insert(std::move(survivor));
   }
@@ -69,6 +86,11 @@ void Foreman::tell(Share share, decltype(Notice::body) notice) {
         }
       },
       notice);
+}
+
+std::optional<engine::Replayed> Foreman::join(Share share, engine::Replayed replayed) {
+  replaying_.erase(share);
+  return replaying_.empty() ? std::optional(replayed) : std::nullopt;
 }
 
 std::optional<Held> Foreman::join(Share share, const Held& held) {

@@ -14,7 +14,7 @@ class Foreman {
  public:
   using Runners = std::map<Share, std::unique_ptr<Runner>>;
 
-  // Starts the share that is this host's to restore, if any.
+  // Starts the shares that are this host's to restore.
   Foreman(const Assignment& assignment, FileStore& store, Copier& copier, Stocktaker& stocktaker, PeerLinks& peers,
           const Start& start);
 
@@ -29,12 +29,14 @@ class Foreman {
  private:
   void tell(Share share, decltype(Notice::body) notice);
   // Each returns the host's notice, once every share has given its own.
+  std::optional<engine::Replayed> join(Share share, engine::Replayed replayed);
   std::optional<Held> join(Share share, const Held& held);
   std::optional<Checkpointed> join(Share share, Checkpointed written);
   std::optional<Done> join(Share share, Done done);
   std::optional<Heartbeat> join(Share share, Heartbeat heartbeat);
 
   size_t shares_;
+  Shares replaying_;  // The mutex guards it.
   LogWriter log_;
   std::stop_source leaving_;
   Runner::Workplace workplace_;

@@ -339,6 +339,9 @@ void HostedRun::prepare(const Assignment& assignment, const Prepare& order) {
   vote.promise(assignment.epoch);
   save(assignment, vote);
   store_.begin_epoch(assignment.epoch);
+  if (!order.is_for_move) {
+    store_.doubt_pieces();
+  }
   work_ = rehearsal_ ? std::move(rehearsal_) : std::make_unique<Work>(assignment, store_, janitor_);
   Promised promise{std::move(vote), store_.inventory()};
   for (const auto& [share, runner] : survivors_) {
@@ -367,9 +370,8 @@ void HostedRun::commit(Work& work, const Commit& order) {
   store_.look_over_logs(whole);
   save(work.assignment, std::move(vote));
   last_accepted_ = whole.version;
-  if (order.ledger.witnesses.contains(work.assignment.session->host) && !survivors_.empty()) {
-    survivors_.clear();
-    remove_unused_scratch();
+  if (order.ledger.witnesses.contains(work.assignment.session->host)) {
+    end_survivors();
   }
   const uint64_t noted_until = work.foreman ? work.foreman->acknowledge(whole) : 0;
   end_logs_with(store_, whole);
@@ -443,9 +445,12 @@ void HostedRun::carry_out(Work& work, Order& order) {
                                                    : work.foreman.emplace(work.assignment, store_, work.bulk_copier,
                                                                           work.stocktaker, work.peers, start);
                    if (!start.hold_at) {
+                     const bool had_survivors = !survivors_.empty();
                      foreman.go_on(start, std::exchange(survivors_, {}));
+                     had_survivors ? remove_unused_scratch() : void();
                    }
                  },
+                 [&](const Dismiss&) { end_survivors(); },
                  [](const CallRoll&) {},
                  [](const Probe&) {},
                  [](const HostList&) {},
@@ -505,11 +510,17 @@ void HostedRun::end_rehearsal() {
     return;
   }
   const Assignment assignment = rehearsal_->assignment;
+  std::vector<fs::path> scratch_folders;
+  if (rehearsal_->foreman) {
+    for (const auto& [share, runner] : rehearsal_->foreman->runners()) {
+      scratch_folders.push_back(runner->scratch());
+    }
+  }
   rehearsal_.reset();
-  janitor_.post([this, assignment](const auto&) {
+  janitor_.post([this, assignment, scratch_folders](const auto&) {
     const DiskWait waiting(store_.folder());
     store_.remove(log_name(assignment.epoch, assignment.session->host));
-    store_.remove_scratch(store_.folder() / kScratchFolder / assignment.epoch.name());
+    std::ranges::for_each(scratch_folders, [this](const fs::path& folder) { store_.remove_scratch(folder); });
   });
 }
 
@@ -564,14 +575,20 @@ void HostedRun::remove_leftovers() {
   remove_unused_scratch();
 }
 
+void HostedRun::end_survivors() {
+  if (!std::exchange(survivors_, {}).empty()) {
+    remove_unused_scratch();
+  }
+}
+
 void HostedRun::remove_unused_scratch() {
   std::error_code ignored;
   for (const auto& entry : fs::directory_iterator(store_.folder() / kScratchFolder, ignored)) {
     const auto is_its_own = [&](const auto& runner) {
       return runner.second->scratch().filename() == entry.path().filename();
     };
-    if ((rehearsal_ && entry.path().filename() == rehearsal_->assignment.epoch.name()) ||
-        std::ranges::any_of(survivors_, is_its_own)) {
+    if ((rehearsal_ && entry.path().filename().native().starts_with(rehearsal_->assignment.epoch.name())) ||
+        std::ranges::any_of(runners(), is_its_own)) {
       continue;
     }
     janitor_.post([this, folder = entry.path()](const auto&) { store_.remove_scratch(folder); });
@@ -596,11 +613,11 @@ void HostedRun::add_peer(const PeerCall& call, std::unique_ptr<Channel> channel)
   const std::scoped_lock lock(mutex_);
   for (Work* work : {work_.get(), rehearsal_.get()}) {
     if (work != nullptr && work->assignment.epoch == call.epoch) {
-      if (!call.feeder) {
-        work->peers.add(call.from, std::move(channel));
-      } else if (const auto feeders = runners(); feeders.contains(*call.feeder)) {
+      if (!call.fed_since) {
+        work->peers.add(call.to, call.from, std::move(channel));
+      } else if (const auto feeders = runners(); feeders.contains(call.to)) {
         work->peers.fit_out(*channel, std::make_shared<Compressor>());
-        feeders.at(*call.feeder)->feed(call, std::move(channel));
+        feeders.at(call.to)->feed(call, std::move(channel));
       }
       return;
     }

@@ -80,6 +80,7 @@ class HostedRun {
   [[nodiscard]] std::map<Share, Runner*> runners() const;
   [[nodiscard]] bool may_remove_checkpoints() const;
   void remove_leftovers();
+  void end_survivors();
   void remove_unused_scratch();
   // But for that of `rehearsed`, if it has been.
   void stop_work(std::optional<Epoch> rehearsed = {}, bool keeps_workers = false);

@@ -21,17 +21,17 @@ void PeerLinks::fit_out(Channel& channel, std::shared_ptr<Compressor> compressor
   }
 }
 
-void PeerLinks::add(HostId peer, std::unique_ptr<Channel> channel) {
-  fit_out(*channel, compressor_);
+void PeerLinks::add(Share own, Share peer, std::unique_ptr<Channel> channel) {
   const std::scoped_lock lock(mutex_);
-  links_.emplace(peer, std::move(channel));
+  fit_out(*channel, relays_[own].compressor);
+  relays_[own].links.emplace(peer, std::move(channel));
   added_.notify_all();
 }
 
 void PeerLinks::call(HostId peer, const std::stop_token& stop) {
   const Session& session = *assignment_.session;
   try {
-    add(peer, session.address_book.call(peer, PeerCall{assignment_.epoch, session.host}, stop));
+    add(session.host, peer, session.address_book.call(peer, PeerCall{assignment_.epoch, session.host, peer}, stop));
   } catch (const NetworkError& error) {
     if (!stop.stop_requested()) {
       assignment_.tell(cannot_reach(peer, host_name(peer), error));
@@ -47,23 +47,30 @@ std::optional<PeerLinks::Links> PeerLinks::connect(const Hosts& peers, const std
   } catch (const NetworkError&) {
     return std::nullopt;
   }
-  std::unique_lock lock(mutex_);
-  if (!added_.wait(lock, stop,
-                   [&] { return std::ranges::all_of(peers, [&](HostId peer) { return links_.contains(peer); }); })) {
-    return std::nullopt;
-  }
-  return std::exchange(links_, {});
+  return await(assignment_.session->host, peers, stop);
 }
 
-PeerLinks::Links PeerLinks::call_feeders(const Replay& replay, Share share, const Shares& peers,
-                                         const std::stop_token& stop) {
-  const std::vector<Share> feeders(peers.begin(), peers.end());
-  in_parallel(feeders.size(), kCallsAtOnce, [&](size_t item, size_t) {
-    const PeerCall purpose{assignment_.epoch, share, feeders[item], replay.checkpoint};
-    add(feeders[item], assignment_.session->address_book.call(replay.homes.at(feeders[item]), purpose, stop));
+std::optional<PeerLinks::Links> PeerLinks::await(Share share, const Shares& peers, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  Links& links = relays_[share].links;
+  if (!added_.wait(lock, stop,
+                   [&] { return std::ranges::all_of(peers, [&](Share peer) { return links.contains(peer); }); })) {
+    return std::nullopt;
+  }
+  return std::exchange(links, {});
+}
+
+std::optional<PeerLinks::Links> PeerLinks::call_feeders(const Replay& replay, Share share, const Shares& peers,
+                                                        const std::stop_token& stop) {
+  std::vector<Share> called(peers.begin(), peers.end());
+  std::erase_if(called, [&](Share peer) { return replay.lost.contains(peer) && peer > share; });
+  in_parallel(called.size(), kCallsAtOnce, [&](size_t item, size_t) {
+    const Share peer = called[item];
+    const PeerCall purpose{assignment_.epoch, share, peer,
+                           replay.lost.contains(peer) ? std::nullopt : std::optional<uint64_t>(replay.checkpoint)};
+    add(share, peer, assignment_.session->address_book.call(replay.homes.at(peer), purpose, stop));
   });
-  const std::scoped_lock lock(mutex_);
-  return std::exchange(links_, {});
+  return await(share, peers, stop);
 }
 
 }  // namespace simclock::cluster

@@ -110,7 +110,8 @@ Runner::Runner(Workplace& workplace, Start start, Share share)
       store_(workplace.store),
       share_(share),
       start_(std::move(start)),
-      scratch_(store_.folder() / kScratchFolder / workplace.assignment.epoch.name()),
+      scratch_(store_.folder() / kScratchFolder /
+               (workplace.assignment.epoch.name() + (start_.replay ? "-" + std::to_string(share) : ""))),
       workers_(std::ranges::count(start_.plan.workers, share, &engine::WorkerSummary::host)),
       workplace_(&workplace),
       epoch_(workplace.assignment.epoch),
@@ -155,9 +156,9 @@ bool Runner::move_to(Workplace& workplace, const Start& start) {
   const std::scoped_lock records_lock(records_mutex_);
   const Replay replay = start.replay.value_or(Replay{});
   homes_ = replay.homes;
-  if (replay.lost) {
-    replaced_.insert(*replay.lost);
-    on_trial_.erase(*replay.lost);
+  for (const Share lost : replay.lost) {
+    replaced_.insert(lost);
+    on_trial_.erase(lost);
   }
   if (engine_ == nullptr || !is_sound_ || !std::ranges::includes(replaced_, out_of_reach_) ||
       !kept_.has_all_since(start.from.at)) {
@@ -179,6 +180,31 @@ bool Runner::move_to(Workplace& workplace, const Start& start) {
   if (finished_ == workers_) {
     tell(Done{outcome_});
   }
+  return true;
+}
+
+bool Runner::take_plan(Workplace& workplace, const Start& start) {
+  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock records_lock(records_mutex_);
+  if (engine_ == nullptr || !is_sound_ || finished_ > 0 || answers_due_ > 0 || last_ordered_.first != start.from) {
+    return false;
+  }
+  workplace_ = &workplace;
+  epoch_ = workplace.assignment.epoch;
+  share_ = workplace.assignment.session->host;
+  start_ = start;
+  workers_ = std::ranges::count(start_.plan.workers, share_, &engine::WorkerSummary::host);
+  homes_ = {};
+  on_trial_ = out_of_reach_ = replaced_ = {};
+  last_ordered_ = {};
+  image_bytes_ = {};
+  before_epoch_ = {};
+  permit_needed_ = {};
+  rounds_ = {};
+  grants_seen_ = {};
+  engine_ = nullptr;
+  ++plan_steps_;
+  mailbox_.post([] {});  // Its thread turns to the plan before it takes any order that follows.
   return true;
 }
 
@@ -213,19 +239,27 @@ engine::HostJob Runner::prepare_job() {
   job.beat = session_->address_book.host_timeout;
   job.hold_at = start_.hold_at.value_or(kNever);
   job.permitted_until = start_.permitted_until;
-  job.replays_from = start_.replay ? std::optional(start_.replay->checkpoint) : std::nullopt;
+  if (start_.replay) {
+    job.replays_from = start_.replay->checkpoint;
+    job.fellows = start_.replay->lost;
+    job.fellows.erase(share_);
+  }
+  kept_ = KeptRecords();
   if (is_repeatable(setup.scenario) && allows_replays(job.plan)) {
     job.most_kept_bytes = [] { return measure_capacity({}).memory_bytes / kKeptTrafficInFreeMemory; };
     kept_ = KeptRecords(std::min(measure_capacity({}).memory_bytes / kKeptRecordsInFreeMemory, kMostKeptRecords));
   }
   job.plan.details = decompress(job.plan.details);
-  // The run's own folder must not be made again, if it was moved or removed.
-  for (const fs::path& folder : {scratch_.parent_path(), scratch_, fs::path(job.scratch_folder)}) {
-    fs::create_directory(folder);
+  if (!bundle_answers_) {
+    // The run's own folder must not be made again, if it was moved or removed.
+    for (const fs::path& folder : {scratch_.parent_path(), scratch_, fs::path(job.scratch_folder)}) {
+      fs::create_directory(folder);
+    }
+    bundle_->watch(unpack_bundle(setup.bundle, job.bundle_folder, SentStore(store_.folder())));
+    bundle_answers_ = describe_bundle(setup.bundle, job.bundle_folder);
   }
-  bundle_->watch(unpack_bundle(setup.bundle, job.bundle_folder, SentStore(store_.folder())));
   workplace_->log.rely_on(bundle_);
-  job.known_answers = describe_bundle(setup.bundle, job.bundle_folder);
+  job.known_answers = *bundle_answers_;
   for (const auto& [file, checksum] : start_.files_read) {
     job.known_answers.push_back({guest::Sighting::Kind::kContents, file, std::string(as_text(bytes_of(checksum)))});
   }
@@ -256,13 +290,15 @@ std::optional<engine::MemoryAddress> Runner::await_memory(Channel& link, HostId 
       return load<engine::MemoryAddress>(address.data());
     }
   } catch (const NetworkError& error) {
+    const std::scoped_lock lock(mutex_);
     on_event(engine::Broken{engine::Broken::Cause::kPeerLink, error.what(), maker});
   }
   return std::nullopt;
 }
 
-std::optional<PeerLinks::Links> Runner::connect(const engine::Plan& plan, const std::stop_token& stop) {
-  const Shares peers = plan.shares_memory ? partners_in_memory(plan, share_) : engine::peers_of(plan, share_);
+std::optional<PeerLinks::Links> Runner::connect(const engine::HostJob& job, const std::stop_token& stop) {
+  Shares peers = job.plan.shares_memory ? partners_in_memory(job.plan, share_) : engine::peers_of(job.plan, share_);
+  peers.insert(job.fellows.begin(), job.fellows.end());
   try {
     return start_.replay ? workplace_->peers.call_feeders(*start_.replay, share_, peers, stop)
                          : workplace_->peers.connect(peers, stop);
@@ -274,84 +310,123 @@ std::optional<PeerLinks::Links> Runner::connect(const engine::Plan& plan, const 
   }
 }
 
-void Runner::run(const std::stop_token& stop) {
-  workplace_->copier.await_room_of_old_files();
+void Runner::on_engines_event(engine::EngineEvent event, std::stop_source& ending) {
+  if (auto* segment = std::get_if<engine::Recorded>(&event)) {
+    return record(std::move(*segment), ending);
+  }
+  const auto* broken = std::get_if<engine::Broken>(&event);
+  const bool is_of_link = broken != nullptr && broken->cause == engine::Broken::Cause::kPeerLink;
+  auto take = [this, other = std::make_shared<engine::EngineEvent>(std::move(event))] {
+    std::visit(Overloaded{[](engine::Recorded&) {}, [this](auto& each) { on_event(std::move(each)); }}, *other);
+  };
+  if (is_of_link) {
+    return post_for_plan(std::move(take));
+  }
+  mailbox_.post([this, take = std::move(take)] {
+    const std::scoped_lock lock(mutex_);
+    take();
+  });
+}
+
+bool Runner::begin_plan(std::optional<engine::HostEngine>& engine, std::optional<WorkerCores>& cores,
+                        PeerLinks::Links& links, std::stop_source& ending, const std::stop_token& stop) {
   engine::HostJob job = prepare_job();
   const engine::Plan& plan = job.plan;
   workplace_->stocktaker.note_guests(plan, share_, job.scratch_folder);
-  auto links = connect(plan, stop);
-  if (!links) {
-    return;
+  auto connected = connect(job, stop);
+  if (!connected) {
+    return false;
   }
+  links = std::move(*connected);
   const HostId maker = plan.neighbours.begin()->first;
   std::optional<engine::MemoryAddress> shared;
   if (plan.shares_memory && job.host != maker) {
-    shared = await_memory(*links->at(maker), maker, stop);
+    shared = await_memory(*links.at(maker), maker, stop);
     if (!shared) {
-      return;
+      return false;
     }
   }
-  WorkerCores cores(shared ? 0 : cores_wanted(plan), start_.replay.has_value());
-  job.cpus = cores.cpus();
+  job.cpus = cores.emplace(shared ? 0 : cores_wanted(plan), start_.replay.has_value()).cpus();
   const size_t busy_cores = plan.shares_memory ? plan.workers.size() : workers_;
   job.spare_cores = std::max<size_t>(measure_capacity({}).cores, busy_cores) - busy_cores;
   std::map<HostId, std::unique_ptr<engine::PeerLink>> relayed;
   if (!plan.shares_memory) {
-    for (auto& [peer, link] : std::exchange(*links, {})) {
+    for (auto& [peer, link] : std::exchange(links, {})) {
       relayed.emplace(peer, std::move(link));
     }
   }
-  // The engine's threads may be blocked in the log, and must be let go however this function ends.
-  std::stop_source leaving;
-  engine::HostEngine engine(
-      job, std::move(relayed),
-      [&](engine::EngineEvent event) {
-        if (auto* segment = std::get_if<engine::Recorded>(&event)) {
-          record(std::move(*segment), leaving);
-        } else {
-          mailbox_.post([this, other = std::make_shared<engine::EngineEvent>(std::move(event))] {
-            const std::scoped_lock lock(mutex_);
-            std::visit(Overloaded{[](engine::Recorded&) {}, [this](auto& each) { on_event(std::move(each)); }}, *other);
-          });
-        }
-      },
-      shared);
-  const OnExit let_go([&] { leaving.request_stop(); });
-  // This thread too may wait for ever for the disk, as when it makes a checkpoint's folder.
-  const std::stop_callback end_workers(session_->hung_up, [&] { engine.kill_workers(); });
-  for (const auto& [peer, link] : *links) {
+  if (engine) {
+    engine->take_plan(job, start_.handover.value().heirs, std::move(relayed), shared);
+  } else {
+    engine.emplace(
+        job, std::move(relayed), [&](engine::EngineEvent event) { on_engines_event(std::move(event), ending); },
+        shared);
+  }
+  for (const auto& [peer, link] : links) {
     if (job.host == maker) {
-      link->send(bytes_of(engine.memory_address()));
+      link->send(bytes_of(engine->memory_address()));
     }
   }
+  cores->keep(engine->core_scheduler(), job);
+  const std::scoped_lock lock(mutex_);
   permit_wanted_ = job.permitted_until;
-  cores.keep(engine.core_scheduler(), job);
-  cores_ = &cores;
-  const auto show = [this](engine::HostEngine* shown) {
-    const std::scoped_lock lock(mutex_);
-    engine_ = shown;
-  };
-  show(&engine);
-  const OnExit hide([&] { show(nullptr); });
-  report_until(stop);
+  cores_ = &*cores;
+  engine_ = &*engine;
+  return true;
 }
 
-void Runner::report_until(const std::stop_token& stop) {
+void Runner::run(const std::stop_token& stop) {
+  workplace_->copier.await_room_of_old_files();
+  PeerLinks::Links links;
+  std::optional<WorkerCores> cores;
+  // The engine's threads may be blocked in the log, and must be let go however this function ends.
+  std::stop_source ending;
+  std::optional<engine::HostEngine> engine;
+  const OnExit let_go([&] {
+    ending.request_stop();
+    const std::scoped_lock lock(mutex_);
+    engine_ = nullptr;
+  });
+  if (!begin_plan(engine, cores, links, ending, stop)) {
+    return;
+  }
+  // This thread too may wait for ever for the disk, as when it makes a checkpoint's folder.
+  const std::stop_callback end_workers(session_->hung_up, [&] { engine->kill_workers(); });
+  while (report_until(stop)) {
+    engine->leave_plan();
+    ++plan_steps_;
+    cores.reset();
+    if (!begin_plan(engine, cores, links, ending, stop)) {
+      return;
+    }
+  }
+}
+
+bool Runner::report_until(const std::stop_token& stop) {
   WallTime measured_at;
   Instant measured_clock;
-  bool is_slow = false;
+  Duration rest = kLookEvery;
+  WallTime next_look;
   int64_t told_interval = -1;
   PermitForecast forecast(session_->setup->scenario.window);
   std::optional<MemoryGauge> memory_gauge(std::in_place, session_->address_book.run,
                                           session_->setup->settings.limits.memory_bytes);
   while (!stop.stop_requested()) {
-    mailbox_.run_next(workers_ == 1 && is_slow ? kLookAtOneSlowWorkerEvery : kLookEvery, stop);
+    mailbox_.run_next(std::max<Duration>(next_look - WallClock::now(), 0s), stop);
     std::unique_lock lock(mutex_);
+    if (engine_ == nullptr) {
+      return true;
+    }
+    // Looks that followed the mail would mostly find the workers waiting for that.
+    const bool is_look_due = WallClock::now() >= next_look;
+    next_look = is_look_due ? WallClock::now() + rest : next_look;
     if (workplace_ == nullptr) {
       continue;
     }
     engine::HostProgress progress = engine_->progress();
-    watch_.glance(progress, WallClock::now());
+    if (is_look_due) {
+      watch_.glance(progress, WallClock::now());
+    }
     const bool is_a_guest_running =
         std::ranges::any_of(progress.workers, [](const auto& each) { return each.running.has_value(); });
     if (const auto until =
@@ -362,7 +437,9 @@ void Runner::report_until(const std::stop_token& stop) {
     const bool due = WallClock::now() >= measured_at + kTellEvery;
     if (due) {
       measured_at = WallClock::now();
-      is_slow = slowest_clock(progress) - std::exchange(measured_clock, slowest_clock(progress)) < kTellEvery;
+      const bool is_slow =
+          slowest_clock(progress) - std::exchange(measured_clock, slowest_clock(progress)) < kTellEvery;
+      rest = workers_ == 1 && is_slow ? kLookAtOneSlowWorkerEvery : kLookEvery;
       memory_bytes_ = watch_.measure().memory_bytes;
       workplace_->stocktaker.note_blocks(engine_->bytes_in_blocks());
       workplace_->stocktaker.note_workers(share_, memory_bytes_, slowest_clock(progress));
@@ -376,7 +453,7 @@ void Runner::report_until(const std::stop_token& stop) {
         workplace_->stocktaker.tell();
         tell(Trouble{Trouble::Kind::kShortOfMemory, *shortage});
         sleep_for(kForever, stop);
-        return;
+        return false;
       }
       engine_->expect_state(memory_bytes_, memory_for_spools);
       report_holdups(progress);
@@ -386,6 +463,7 @@ void Runner::report_until(const std::stop_token& stop) {
       tell_progress(std::move(progress));
     }
   }
+  return false;
 }
 
 void Runner::tell_progress(engine::HostProgress progress) {
@@ -410,6 +488,14 @@ void Runner::report_holdups(const engine::HostProgress& progress) {
   }
 }
 
+void Runner::post_for_plan(std::function<void()> errand) {
+  mailbox_.post([this, steps = plan_steps_.load(), errand = std::move(errand)] {
+    if (const std::scoped_lock lock(mutex_); steps == plan_steps_ && engine_ != nullptr) {
+      errand();
+    }
+  });
+}
+
 void Runner::post_order(std::function<void()> order) {
   mailbox_.post([this, epoch = epoch_, order = std::move(order)] {
     if (const std::scoped_lock lock(mutex_); workplace_ != nullptr && epoch == epoch_) {
@@ -422,14 +508,14 @@ void Runner::feed(const PeerCall& call, std::unique_ptr<engine::PeerLink> link) 
   if (call.epoch != epoch_) {
     on_trial_.insert(call.from);
   }
-  mailbox_.post([this, call, link = std::make_shared<decltype(link)>(std::move(link))] {
-    engine_->feed(call.from, std::move(*link), call.since);
+  post_for_plan([this, call, link = std::make_shared<decltype(link)>(std::move(link))] {
+    engine_->feed(call.from, std::move(*link), call.fed_since.value());
   });
 }
 
 void Runner::stop_feeding() {
   for (const Share peer : std::exchange(on_trial_, {})) {
-    mailbox_.post([this, peer] { engine_->feed(peer, nullptr, 0); });
+    post_for_plan([this, peer] { engine_->feed(peer, nullptr, 0); });
   }
 }
 
@@ -591,7 +677,7 @@ void Runner::on_event(const engine::Broken& event) {
   using Cause = engine::Broken::Cause;
   switch (event.cause) {
     case Cause::kGuestsFillDisk:
-      if (workplace_ != nullptr) {
+      if (workplace_ != nullptr && engine_ != nullptr) {
         workplace_->stocktaker.note_blocks(engine_->bytes_in_blocks());
         workplace_->stocktaker.tell();
       }

@@ -37,6 +37,8 @@ class Runner {
   bool leave();
   // After that. Returns false, and stays away, if it cannot do as the order says.
   bool move_to(Workplace& workplace, const Start& start);
+  // The same, for an order with a handover. Its share is then that of its host.
+  bool take_plan(Workplace& workplace, const Start& start);
   void feed(const PeerCall& call, std::unique_ptr<engine::PeerLink> link);
   // Turns back to the peers whose stand-ins no Start has confirmed. Those may be on a host that has gone silent.
   void stop_feeding();
@@ -58,16 +60,23 @@ class Runner {
 
  private:
   void run(const std::stop_token& stop);
+  // Returns false if it must end.
+  bool begin_plan(std::optional<engine::HostEngine>& engine, std::optional<WorkerCores>& cores, PeerLinks::Links& links,
+                  std::stop_source& ending, const std::stop_token& stop);
+  void on_engines_event(engine::EngineEvent event, std::stop_source& ending);
+  // It is dropped if the plan is over before its turn.
+  void post_for_plan(std::function<void()> errand);
   // It is dropped if the epoch is over before its turn.
   void post_order(std::function<void()> order);
   void tell(decltype(Notice::body) notice) const;
   void give_up(Trouble trouble);
   void record(engine::Recorded recorded, std::stop_source& ending);
-  std::optional<PeerLinks::Links> connect(const engine::Plan& plan, const std::stop_token& stop);
+  std::optional<PeerLinks::Links> connect(const engine::HostJob& job, const std::stop_token& stop);
   engine::HostJob prepare_job();
   [[nodiscard]] size_t cores_wanted(const engine::Plan& plan) const;
   std::optional<engine::MemoryAddress> await_memory(Channel& link, HostId maker, const std::stop_token& stop);
-  void report_until(const std::stop_token& stop);
+  // Returns true if it has a new plan to take.
+  bool report_until(const std::stop_token& stop);
   void report_holdups(const engine::HostProgress& progress);
   void tell_progress(engine::HostProgress progress);
   // Counts one in. Returns false if it is to an order of an earlier epoch.
@@ -89,6 +98,9 @@ class Runner {
   std::atomic<Instant> committed_{kStart};
   std::atomic<size_t> answers_for_nobody_{0};
   std::atomic<uint64_t> memory_bytes_{0};
+  // It counts up as a plan is ordered, and again once the one before has been left.
+  std::atomic<uint32_t> plan_steps_{0};
+  std::optional<std::vector<guest::Sighting>> bundle_answers_;  // Once that is unpacked.
 
   // It is held while a worker waits for the log.
   std::mutex records_mutex_;
@@ -108,7 +120,7 @@ class Runner {
   std::pair<CheckpointId, network::CheckpointNumber> last_ordered_;
   std::map<GuestId, uint64_t> image_bytes_;
   engine::HostProgress before_epoch_;
-  engine::HostEngine* engine_ = nullptr;
+  engine::HostEngine* engine_ = nullptr;  // Also null between plans.
   WorkerCores* cores_ = nullptr;
   Instant permit_needed_;  // The most that the workers have asked for, which they do only once.
   Instant permit_wanted_;

@@ -22,12 +22,13 @@ constexpr Duration kTimeToSend = 10min;
 // The coordinator sends them all before it listens, so a failure is kept until then.
 void receive_all(Channel& channel, const Setup& setup, const SentStore& store, const std::vector<ContentId>& ids,
                  const Patience& patience) {
+  const StrongIds strong_ids = strong_ids_in(setup.bundle);
   std::optional<std::string> failure;
   for (const ContentId& id : ids) {
     bool is_read = false;
     try {
       if (!failure) {
-        store.receive(id, [&](const OnData& on_data) {
+        store.receive(id, strong_ids, [&](const OnData& on_data) {
           receive_file(channel, on_data, patience);
           is_read = true;
         });
@@ -73,12 +74,15 @@ void take_in_sent_files(Channel& channel, const Setup& setup, const std::filesys
     store.trust(images_in(setup.bundle));
   }
   const std::vector<ContentId> wanted = store.lacking(all);
-  store.borrow(wanted, run_folder.parent_path());
+  const auto borrow = [&] {
+    store.borrow(wanted, strong_ids_in(setup.bundle), run_folder.parent_path(), stored_strong_ids);
+  };
+  borrow();
   if (!store.lacking(wanted).empty()) {
     // The runs of a study start together, and most often want the same files.
     static std::timed_mutex receiving;
     const std::unique_lock turn(receiving, kTimeToAwaitOtherRun);
-    store.borrow(wanted, run_folder.parent_path());
+    borrow();
     for (std::vector<ContentId> lacking; !(lacking = store.lacking(wanted)).empty();) {
       reassurer.reset();
       say(channel, Joined{.lacking = lacking}, {kTimeToSend});

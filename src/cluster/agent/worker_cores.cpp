@@ -1,11 +1,6 @@
 #include "cluster/agent/worker_cores.h"
 
-#include <fcntl.h>
-#include <fmt/format.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <sstream>
 #include <utility>
 
 #include "cluster/store/disk.h"
@@ -27,7 +22,7 @@ WorkerCores::WorkerCores(size_t wanted, bool are_replayed) : wanted_(wanted), he
 }
 
 void WorkerCores::keep(engine::CoreScheduler scheduler, const engine::HostJob& job) {
-  if (wanted_ > 0 && engine::can_change_cores(job.scenario)) {
+  if (wanted_ > 0) {
     keeper_.emplace(scheduler, static_cast<Machine&>(*this), wanted_,
                     scheduler.places().size() > wanted_ || !engine::cost::is_tight(job.plan.lookahead_between_workers));
   }
@@ -69,16 +64,9 @@ void WorkerCores::survey(Duration good_for) {
 CoreKeeper::Waits WorkerCores::waits_of(int thread) {
   const auto [file, is_new] = statistics_.try_emplace(thread);
   if (is_new) {
-    file->second = FileDescriptor(open(fmt::format("/proc/{}/schedstat", thread).c_str(), O_RDONLY | O_CLOEXEC));
+    file->second = engine::CoreWaits::file_of(thread);
   }
-  std::array<char, 80> text{};
-  int64_t running = 0;
-  int64_t queued = 0;
-  uint64_t turns = 0;
-  if (pread(file->second.get(), text.data(), text.size() - 1, 0) > 0) {
-    std::istringstream(text.data()) >> running >> queued >> turns;
-  }
-  return {Duration(queued), turns};
+  return engine::CoreWaits::read_from(file->second);
 }
 
 std::optional<int> WorkerCores::claim(bool must_be_idle) {

@@ -3,7 +3,7 @@
 #include <map>
 #include <stop_token>
 
-#include "cluster/coordinator/site.h"
+#include "cluster/coordinator/driving/site.h"
 #include "cluster/protocol/election.h"
 
 namespace simclock::cluster {

@@ -285,7 +285,8 @@ void Caretaker::conclude(const Summary& summary, const std::stop_token& stop) {
     note_setback(summary, found.ledger());
   } else if (summary.status != "interrupted") {
     verdict_ = unless_deposed(summary.coordinator_id, [word = deputy_->bulletin()](const Custody& custody) {
-      return custody.ended_with(word);
+      // A run that a Warden has brought back has had its last word.
+      return custody.ended_with(custody.last_word.summary.empty() ? word : custody.last_word);
     });
     commit_verdict(found, stop);
     // One that has proposed nothing cannot end the run, but its successors must not try for ever.

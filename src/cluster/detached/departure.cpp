@@ -174,8 +174,8 @@ bool leave_every_run(Agent& agent, Caretakers& caretakers, std::atomic<uint64_t>
   };
   if (const auto runs = std::ranges::count_if(departures, has_final_files); runs > 0) {
     agent.log(
-        fmt::format("{} keeps a copy of the guests' files of {} ended run{}, which no other host takes over. Before "
-                    "this disk goes, fetch what you need with `simclock files`",
+        fmt::format("{} keeps a copy of the guests' files of {} ended run{}, which the other hosts make again only "
+                    "if a majority is left. Otherwise fetch what you need with `simclock files` before this disk goes",
                     agent.data_folder().string(), runs, runs == 1 ? "" : "s"));
   }
   return count(kStranded) == 0;

@@ -1,7 +1,7 @@
 #include "cluster/detached/deputy.h"
 
 #include "base/on_exit.h"
-#include "cluster/coordinator/commands.h"
+#include "cluster/coordinator/commands/commands.h"
 #include "cluster/detached/tries_file.h"
 
 namespace simclock::cluster {

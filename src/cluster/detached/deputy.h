@@ -5,7 +5,7 @@
 #include <future>
 #include <mutex>
 
-#include "cluster/coordinator/commands.h"
+#include "cluster/coordinator/commands/commands.h"
 #include "cluster/transport/address_book.h"
 
 namespace simclock::cluster {

@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "base/error.h"
-#include "cluster/coordinator/existing_run.h"
-#include "cluster/coordinator/follower.h"
+#include "cluster/coordinator/commands/existing_run.h"
+#include "cluster/coordinator/commands/follower.h"
 #include "cluster/detached/deputy.h"
 #include "cluster/detached/onlooker.h"
 #include "cluster/detached/rack_check.h"

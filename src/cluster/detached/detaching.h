@@ -2,7 +2,7 @@
 
 // What `--detach`, `attach` and `stop` do. Each throws InputError if no such run is known.
 
-#include "cluster/coordinator/commands.h"
+#include "cluster/coordinator/commands/commands.h"
 
 namespace simclock::cluster {
 

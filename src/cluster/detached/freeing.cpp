@@ -7,7 +7,7 @@
 #include "base/error.h"
 #include "base/folder_lock.h"
 #include "base/folders.h"
-#include "cluster/coordinator/existing_run.h"
+#include "cluster/coordinator/commands/existing_run.h"
 #include "cluster/detached/host_change.h"
 #include "cluster/protocol/lineage.h"
 #include "cluster/protocol/shelver.h"
@@ -50,8 +50,14 @@ void await_records(const Invocation& invocation, const std::string& run, Instant
   }
 }
 
-// It reads the disk, and not what Linux remembers. Returns a file that is not whole, if any.
-std::optional<std::string> find_unsound_file(const fs::path& results, const Setup& setup, const Ledger& ledger,
+struct UnsoundFile {
+  std::string name;
+  uint32_t epoch = 0;
+};
+
+// An archive stands for all records up to its last epoch, so it reads those that earlier commands freed too. It reads
+// the disk, and not what Linux remembers.
+std::optional<UnsoundFile> find_unsound_file(const fs::path& results, const Setup& setup, const Ledger& ledger,
                                              uint32_t last_epoch) {
   const fs::path folder = records::records_folder(results);
   std::vector<fs::path> files{folder, results};
@@ -62,7 +68,7 @@ std::optional<std::string> find_unsound_file(const fs::path& results, const Setu
   }
   records::sync_all(files);
   for (const auto& [id, tape] : records::read_manifest(results).tapes) {
-    if (id.epoch > last_epoch || ledger.shelf.has_freed(id.epoch)) {
+    if (id.epoch > last_epoch) {
       continue;
     }
     drop_from_cache(folder / id.file_name());
@@ -74,13 +80,15 @@ std::optional<std::string> find_unsound_file(const fs::path& results, const Setu
         records::check_segment(segment);
       }
     } catch (const records::DamagedRecords&) {
-      return id.file_name();
+      return UnsoundFile{id.file_name(), static_cast<uint32_t>(id.epoch)};
     }
   }
   FolderLogs logs(results, is_repeatable(setup.scenario));
-  for (const StoredFile& log : ledger.logs_between(ledger.shelf.freed_epoch + 1, last_epoch)) {
-    if (!logs.holds(log)) {
-      return log.name;
+  for (const EpochLogs& past : ledger.logs_by_epoch) {
+    for (const StoredFile& log : std::span(past.logs).first(past.epoch <= last_epoch ? past.logs.size() : 0)) {
+      if (!logs.holds(log)) {
+        return UnsoundFile{log.name, past.epoch};
+      }
     }
   }
   return std::nullopt;
@@ -113,8 +121,11 @@ std::string free_hosts(const Invocation& invocation, const std::string& run) {
   await_records(invocation, run, std::max(end, kStart + records::kInterval),
                 time_to_await_coordinator(ledger.charter.settings.host_timeout));
   if (const auto file = find_unsound_file(results, sealed.setup, ledger, archive.last_epoch)) {
-    throw std::runtime_error(fmt::format(
-        "{} has no sound copy of {}, so nothing was freed. `simclock collect` mends it", results.string(), *file));
+    const std::string remedy = ledger.shelf.has_freed(file->epoch)
+                                   ? "Only archives have it, so copy it from another. " + describe_archives(ledger)
+                                   : "`simclock collect` mends it";
+    throw std::runtime_error(
+        fmt::format("{} has no sound copy of {}, so nothing was freed. {}", results.string(), file->name, remedy));
   }
   request.kind = HostRequest::Kind::kArchive;
   request.logs = hash_of_logs(ledger, archive.last_epoch);

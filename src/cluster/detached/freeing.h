@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/coordinator/commands.h"
+#include "cluster/coordinator/commands/commands.h"
 
 namespace simclock::cluster {
 

@@ -54,12 +54,13 @@ EpochDriver::EpochDriver(Team team, const Policy& policy, History inherited, Dep
   awaits_pruning_ = counts_on_pruning(inherited);
   const engine::Plan restored = deployment_.restored();
   if (const auto& replay = deployment_.replay) {
-    is_replaying_ = replay->lost.has_value();
+    std::ranges::for_each(replay->lost, [&](Share share) { replaying_.insert(replay->homes.at(share)); });
     guests_repeated_ = std::transform_reduce(restored.workers.begin(), restored.workers.end(), size_t{0}, std::plus{},
                                              [](const engine::WorkerSummary& worker) { return worker.guests.size(); });
     checkpoint_number_ = replay->checkpoint;
     team_.checkpoints_ordered = replay->checkpoints_ordered;
   }
+  team_.send(deployment_.dismissed, Dismiss{});
   // Nothing is shown before a commit, so the workers need not wait for this epoch's first.
   restore_.send(team_, Obtain::Purpose::kRestore, holdings_.to_restore(team_, inherited.manifest, restored));
   start_when_restored(inherited, now);
@@ -129,6 +130,8 @@ void EpochDriver::announce_when_logged() {
 
 void EpochDriver::end_round(const CheckpointPace::Cost& cost, WallTime ended) {
   pace_.note_cost(cost);
+  last_round_took_ = cost.standstill + cost.copying;
+  wish_ = wish_ == Wish::kNone ? wish_ : Wish::kSoon;
   lacked_room_.reset();
   round_.reset();
   ++rounds_over_;
@@ -141,6 +144,9 @@ std::optional<EpochDriver::Loss> EpochDriver::on_obtained(HostId host, const Obt
   patrol_.on_obtained(host, answer);
   pruned_.take(host, answer);
   shelver_.on_obtained(host, answer);
+  if (move_) {
+    move_->on_obtained(host, answer);
+  }
   std::optional<HostId> owner = logs_.on_obtained(host, answer);
   if (!owner && round_) {
     owner = round_->on_obtained(host, answer);
@@ -197,6 +203,7 @@ void EpochDriver::advance(WallTime now, bool caught_up, const std::vector<Recove
   logs_.advance(caught_up);
   announce_when_logged();
   advance_room(now);
+  advance_move(now);
   advance_checkpoint(now);
   advance_patrol(now);
   if (caught_up && is_settled()) {
@@ -208,22 +215,58 @@ void EpochDriver::advance(WallTime now, bool caught_up, const std::vector<Recove
   }
 }
 
+std::map<Share, HostId> EpochDriver::homes() const {
+  std::map<Share, HostId> homes;
+  for (size_t worker = 0; worker < plan_.workers.size(); ++worker) {
+    homes[deployment_.plan.workers[worker].host] = plan_.workers[worker].host;
+  }
+  return homes;
+}
+
 std::optional<Survivors> EpochDriver::survivors() const {
-  if (!policy_.repeatable || !allows_replays(plan_) || !started_ || is_replaying_ || is_cramped_ ||
-      proposal().ledger.outcome) {
+  if (!(stands_at_own_checkpoint() || (policy_.repeatable && allows_replays(plan_))) || !started_ ||
+      !replaying_.empty() || is_cramped_ || proposal().ledger.outcome) {
     return std::nullopt;
   }
-  Replay present{.checkpoint = checkpoint_number_, .checkpoints_ordered = team_.checkpoints_ordered};
-  for (size_t worker = 0; worker < plan_.workers.size(); ++worker) {
-    present.homes[deployment_.plan.workers[worker].host] = plan_.workers[worker].host;
+  return Survivors(
+      deployment_.plan,
+      {.homes = homes(), .checkpoint = checkpoint_number_, .checkpoints_ordered = team_.checkpoints_ordered},
+      team_.epoch, proposal().manifest.id, stands_at_own_checkpoint());
+}
+
+void EpochDriver::begin_move(Move::Destination destination) {
+  const engine::Heirs heirs = match_workers(deployment_.plan, homes(), destination.plan).heirs;
+  engine::Plan arrivals = arrivals_in(destination.plan, deployment_.plan, heirs);
+  move_.emplace(std::move(destination), std::move(arrivals));
+}
+
+void EpochDriver::drop_move() {
+  if (move_ && !stays_) {
+    move_.reset();
+    team_.io.take_back_plan();
   }
-  return Survivors(deployment_.plan, std::move(present), team_.epoch, proposal().manifest.id);
+}
+
+void EpochDriver::advance_move(WallTime now) {
+  if (wish_ != Wish::kSoon || round_ || !can_checkpoint()) {
+    return;
+  }
+  if (!stays_) {
+    const Move::Step step =
+        move_ ? move_->advance(team_, proposal().manifest, last_round_took_, now) : Move::Step::kWait;
+    if (step == Move::Step::kWait) {
+      return;
+    }
+    stays_ = step == Move::Step::kLastCheckpoint;
+  }
+  checkpoint_soon();
 }
 
 Start EpochDriver::start_order(const Deployment& deployment, const History& history) const {
   Start start{deployment.plan, history.manifest.id, history.manifest.labels,
               files_read_since(history.manifest, kNever)};
   start.replay = deployment.replay;
+  start.handover = deployment.handover;
   start.answers_given = team_.io.answers_given();
   unpack_inherited_versions(start.files_read, start.answers_given);
   for (const StoredFile& piece : history.manifest.pieces) {
@@ -268,15 +311,21 @@ void EpochDriver::advance_checkpoint(WallTime now) {
                               host_name(*host)));
     end_round(round_->cost(now), now);
     lacked_room_ = host;
+    wish_ = std::min(wish_, Wish::kAfterCheckpoint);
   }
   if (round_ && round_->called_off()) {
+    // The clock has not left the last checkpoint, so that one serves a move as well as a new one would.
+    if (wish_ == Wish::kAfterCheckpoint && !lacked_room_) {
+      wish_ = Wish::kSoon;
+    }
     round_.reset();
     ++rounds_over_;
   }
   const bool is_due = next_checkpoint_ == WallTime{} ||
                       (now >= next_checkpoint_ && watermark_.frontier() >= policy_.no_checkpoint_before);
-  if (!round_ && started_ && !is_replaying_ && has_committed_ && !is_cramped_ && is_due && !finishing() &&
-      !proposal().ledger.outcome) {
+  // Workers that have yet to answer a Hold cannot take a new plan.
+  if (!round_ && started_ && replaying_.empty() && has_committed_ && !is_cramped_ && is_due && !finishing() &&
+      !proposal().ledger.outcome && !stands_at_own_checkpoint()) {
     next_checkpoint_ = now + pace_.interval();
     round_began_ = now;
     const Instant committed = proposal().ledger.checkpoint.at;
@@ -321,7 +370,7 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
   // A drain may yet be refused, and until its host is voted out, users count on that host's rack.
   const bool names_more = !is_losing_a_rack();
   // Nor may anything rest on what lost workers have said, until their stand-ins have said the same.
-  const bool may_go_further = repaired() && !is_replaying_ && names_more;
+  const bool may_go_further = repaired() && replaying_.empty() && names_more;
   if (may_go_further && !last.outcome) {
     outcome = joint_outcome();
     if (outcome) {

@@ -11,6 +11,7 @@
 #include "cluster/protocol/holdings.h"
 #include "cluster/protocol/live_logs.h"
 #include "cluster/protocol/log_patrol.h"
+#include "cluster/protocol/move.h"
 #include "cluster/protocol/roll_call.h"
 #include "cluster/protocol/shelver.h"
 #include "cluster/protocol/shortages.h"
@@ -49,7 +50,7 @@ class EpochDriver {
   void on_checkpointed(HostId host, const Checkpointed& answer);
   void on_done(HostId host, const Done& notice) { final_files_.on_done(host, notice.outcome); }
   void on_merged(HostId host, const Merged& answer) { shelver_.on_merged(host, answer, plan_); }
-  void on_replayed() { is_replaying_ = false; }
+  void on_replayed(HostId host) { replaying_.erase(host); }
   void on_gathered(const Gathered& gathered);
 
   // Takes whatever steps are due. `caught_up`: the records of earlier coordinators have been read.
@@ -73,9 +74,22 @@ class EpochDriver {
   // Those that cannot leave after all, and why.
   std::map<HostId, std::string> take_hosts_kept_back() { return std::exchange(kept_back_, {}); }
 
+  // Guests are to move: soon, or else after the next checkpoint that comes by itself.
+  void wish_move(bool soon) { wish_ = std::max(wish_, soon ? Wish::kSoon : Wish::kAfterCheckpoint); }
+  [[nodiscard]] bool is_moving() const { return wish_ == Wish::kSoon; }
+  // The leader must then give it a destination.
+  [[nodiscard]] bool is_ready_to_move() const { return wish_ == Wish::kSoon && !stays_ && is_settled(); }
+  void begin_move(Move::Destination destination);
+  [[nodiscard]] const Move::Destination* destination() const { return move_ ? &move_->destination() : nullptr; }
+  // Unless the workers are about to stand still. The wish stays.
+  void drop_move();
   // The workers wait there, so that another plan can take over with nothing to repeat.
   void stay_at_next_checkpoint() { stays_ = true; }
   [[nodiscard]] bool stays_at_checkpoint() const { return roll_call_.stays_at() == proposal().ledger.checkpoint.at; }
+  // They have written it themselves, so that a new plan can keep their guests.
+  [[nodiscard]] bool stands_at_own_checkpoint() const {
+    return stays_at_checkpoint() && proposal().ledger.checkpoint.epoch == team_.epoch;
+  }
   // After a try at a checkpoint, if the epoch is not to end.
   void go_on() { roll_call_.stay_at(std::nullopt); }
   // Does nothing more if one is on its way.
@@ -112,7 +126,7 @@ class EpochDriver {
   [[nodiscard]] const std::optional<std::string>& broken_rule() const { return broken_rule_; }
   [[nodiscard]] bool has_saving_stalled(Duration patience) const;
   // A checkpoint that is asked for now waits for no replay, first commit or repair.
-  [[nodiscard]] bool can_checkpoint() const { return started_ && !is_replaying_ && has_committed_ && repaired(); }
+  [[nodiscard]] bool can_checkpoint() const { return started_ && replaying_.empty() && has_committed_ && repaired(); }
   [[nodiscard]] bool running() const { return started_; }
   // Some host's workers have come to the run's end.
   [[nodiscard]] bool finishing() const { return final_files_.hosts_done() > 0; }
@@ -131,6 +145,8 @@ class EpochDriver {
   [[nodiscard]] bool complete() const;
 
  private:
+  enum class Wish : uint8_t { kNone, kAfterCheckpoint, kSoon };
+
   // What there was to save at some commit.
   struct Backlog {
     LiveLogs::Lengths logs;
@@ -159,7 +175,9 @@ class EpochDriver {
   void order_pruning();
   void advance_room(WallTime now);
   void advance_patrol(WallTime now);
+  void advance_move(WallTime now);
   void advance_checkpoint(WallTime now);
+  [[nodiscard]] std::map<Share, HostId> homes() const;
   void announce_when_logged();
   void end_round(const CheckpointPace::Cost& cost, WallTime ended);
   void commit_news(WallTime now, const std::vector<Recovery>& recoveries);
@@ -203,11 +221,13 @@ class EpochDriver {
   Hosts dismissed_;
   std::map<HostId, std::string> kept_back_;
   bool are_voters_committed_ = false;
+  Wish wish_ = Wish::kNone;
+  std::optional<Move> move_;
   bool stays_ = false;
   bool knows_files_read_;
   bool restored_ = false;
   bool started_ = false;
-  bool is_replaying_ = false;
+  Hosts replaying_;
   std::optional<uint64_t> guests_repeated_;
   network::CheckpointNumber checkpoint_number_ = 0;  // Of the proposal's.
   Hosts at_work_;                                    // The runners that have told of their workers.
@@ -219,6 +239,7 @@ class EpochDriver {
   uint64_t holds_ = 0;
   std::optional<CheckpointRound> round_;
   WallTime round_began_;
+  std::optional<Duration> last_round_took_;  // From when the workers had come to it, until a ledger could name it.
   uint64_t rounds_over_ = 0;
   std::optional<HostId> lacked_room_;
   Instant discarded_at_;  // Another at that instant would have the same name, and could be removed in its place.

@@ -39,7 +39,7 @@ void EpochDriver::review_backlog() {
 void EpochDriver::age_backlog(WallTime now, bool caught_up) {
   // The coordinator may have been stopped.
   const Duration gap = std::min<Duration>(now - std::exchange(advanced_at_, now), policy_.host_timeout);
-  backlog_.age += started_ && caught_up && !is_replaying_ ? gap : 0s;
+  backlog_.age += started_ && caught_up && replaying_.empty() ? gap : 0s;
 }
 
 bool EpochDriver::has_saving_stalled(Duration patience) const {

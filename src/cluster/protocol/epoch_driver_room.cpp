@@ -100,6 +100,7 @@ void EpochDriver::order_pruning() {
   for (const StoredFile& piece : manifest.pieces) {
     Hosts hosts = team_.may_keep[piece.name];
     std::ranges::copy(holdings_.holders(piece), std::inserter(hosts, hosts.end()));
+    hosts.merge(move_ ? move_->fetchers_of(piece.name) : Hosts{});
     std::ranges::for_each(hosts, [&](HostId host) { kept[host].push_back(piece); });
   }
   for (const HostId keeper : team_.keepers()) {

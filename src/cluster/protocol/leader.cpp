@@ -138,13 +138,15 @@ void Leader::resume(std::optional<Instant> reached, std::optional<History> recal
 }
 
 std::optional<Survivors> Leader::survivors_of(const EpochDriver& driver) const {
-  return driver.proposal().manifest.id == no_replay_from_ ? std::nullopt : driver.survivors();
+  return driver.proposal().manifest.id == no_replay_from_ && !driver.stands_at_own_checkpoint() ? std::nullopt
+                                                                                                : driver.survivors();
 }
 
 void Leader::call_election(bool keeps_workers) {
   if (driver_) {
     survivors_ = survivors_of(*driver_);
     latest_ = driver_->proposal();
+    destination_ = driver_->destination() != nullptr ? std::optional(*driver_->destination()) : std::nullopt;
     membership_.reset();
     driver_.reset();
   }
@@ -167,7 +169,8 @@ void Leader::call_election(bool keeps_workers) {
 }
 
 void Leader::ask_for_promise(HostId host) {
-  io_.send(host, {epoch_, Prepare{survivors_ && !recovery_.has_stalled_worker(host)}});
+  io_.send(host, {epoch_, Prepare{survivors_ && !recovery_.has_stalled_worker(host),
+                                  survivors_ && survivors_->are_standing()}});
 }
 
 void Leader::on_notice(HostId host, const Notice& notice) {
@@ -270,7 +273,7 @@ void Leader::dispatch(HostId host, const Notice& notice) {
                         [&](const Held& answer) { driver.on_held(host, answer); },
                         [&](const Checkpointed& answer) { driver.on_checkpointed(host, answer); },
                         [&](const Merged& answer) { driver.on_merged(host, answer); },
-                        [&](const engine::Replayed&) { driver.on_replayed(); },
+                        [&](const engine::Replayed&) { driver.on_replayed(host); },
                         [&](const Done& done) { driver.on_done(host, done); }, [](const auto&) {}},
              notice.body);
 }
@@ -401,6 +404,9 @@ void Leader::tick(WallTime now) {
   if (driver_ && !verdict_) {
     rehearsal_ ? review_rehearsal(*rehearsal_, *driver_) : consider_rehearsing(*driver_);
   }
+  if (driver_ && !verdict_ && !rehearsal_ && !is_interrupted() && driver_->is_ready_to_move()) {
+    prepare_move(*driver_);
+  }
   advance();
 }
 
@@ -445,22 +451,61 @@ void Leader::interrupt() {
     return end({Verdict::Kind::kInterrupted, "interrupted twice, so without a last checkpoint"});
   }
   interrupted_at_ = now_;
-  replan();
+  stand_still_soon();
 }
 
 void Leader::stop_at_checkpoint() {
   if (!std::exchange(stops_, true)) {
-    replan();
+    stand_still_soon();
   }
 }
 
-void Leader::replan() {
-  wants_new_plan_ = true;
+void Leader::stand_still_soon() {
   if (driver_) {
     driver_->stay_at_next_checkpoint();
     driver_->checkpoint_soon();
   }
   advance();
+}
+
+void Leader::replan() {
+  wants_new_plan_ = true;
+  if (driver_) {
+    driver_->drop_move();
+    driver_->wish_move(true);
+  }
+}
+
+void Leader::prepare_move(EpochDriver& driver) {
+  Hosts members = driver.team().members;
+  std::erase_if(members, [this](HostId host) { return roster_.of(host).is_leaving; });
+  const Hosts barred = roster_.barred();
+  if (const auto* present = driver.destination(); present != nullptr && present->members == members) {
+    return;
+  }
+  driver.drop_move();
+  try {
+    engine::Plan plan = io_.plan_ahead(members, driver.proposal().manifest);
+    driver.begin_move({std::move(members), barred, std::move(plan)});
+  } catch (const InputError&) {
+    // The election finds out which hosts must stay after all, or says why the run cannot go on.
+    driver.stay_at_next_checkpoint();
+  }
+}
+
+std::optional<Deployment> Leader::deploy(const Team& team, const CheckpointManifest& from) {
+  const bool keeps_plan = rehearsal_ || (survivors_ && !survivors_->are_standing());
+  const bool suits = destination_ && survivors_ && !keeps_plan && destination_->members == team.members &&
+                     destination_->barred == roster_.barred();
+  std::optional<Move::Destination> prepared = std::exchange(destination_, std::nullopt);
+  if (prepared && !suits && !(rehearsal_ && !rehearsal_->replays())) {
+    io_.take_back_plan();
+  }
+  if (keeps_plan) {
+    return rehearsal_ ? rehearsal_->deployment() : survivors_->deploy(team, from);
+  }
+  engine::Plan plan = suits ? std::move(prepared->plan) : io_.plan(team.members, from);
+  return survivors_ ? survivors_->hand_over(team, from, std::move(plan)) : Deployment{std::move(plan)};
 }
 
 HostAnswer Leader::drain(HostId host) {
@@ -640,9 +685,7 @@ void Leader::start_driver(const Election& election, History history) {
   try {
     if (!history.ledger.outcome) {
       recovery_.avoid_stalling_hosts(team.members, history.manifest, now_);
-      auto chosen = rehearsal_   ? rehearsal_->deployment()
-                    : survivors_ ? survivors_->deploy(team, history.manifest)
-                                 : Deployment{io_.plan(team.members, history.manifest)};
+      auto chosen = deploy(team, history.manifest);
       if (!chosen) {
         // A new plan counts on the room that they hold.
         return call_election();
@@ -665,7 +708,10 @@ void Leader::start_driver(const Election& election, History history) {
   // An earlier coordinator may have lost a host, and not yet made its copies again.
   away_with_copies_.merge(latest_ ? history.ledger.members() : hosts_of(undrained_hosts(history.ledger.charter)));
   std::erase_if(away_with_copies_, [&](HostId host) { return team.voters.contains(host); });
-  recoveries_.note_members(history.ledger.members(), team.members);
+  // One that is being drained is not lost.
+  Hosts present = team.members;
+  present.insert(team.leaving.begin(), team.leaving.end());
+  recoveries_.note_members(history.ledger.members(), present);
   history.ledger.recoveries = recoveries_.entries();
   if (Custody& custody = history.ledger.custody; !policy_.is_deputy && custody.holder != Custody::Holder::kCommand) {
     custody = {.term = custody.term, .since = epoch_.number};
@@ -721,6 +767,9 @@ void Leader::advance_driver(EpochDriver& driver) {
     act(decision);
   } else if (driver.complete() && reading_ == Reading::kCaughtUp) {
     end({Verdict::Kind::kEnded, ""});
+  } else if (driver.stands_at_own_checkpoint() && !is_interrupted()) {
+    // The clock stands still, and the next epoch's first commit serves as well as this one.
+    call_election(true);
   } else if (std::exchange(rounds_seen_, driver.rounds_over()) != driver.rounds_over() &&
              !driver.proposal().ledger.outcome) {
     after_checkpoint(driver);
@@ -729,8 +778,10 @@ void Leader::advance_driver(EpochDriver& driver) {
 
 // This is the moment when a new epoch costs least.
 void Leader::after_checkpoint(EpochDriver& driver) {
-  wants_new_plan_ |=
-      !roster_.where([this](const HostStanding& its) { return its.is_avoided && !its.stalls.avoids(now_); }).empty();
+  if (!roster_.where([this](const HostStanding& its) { return its.is_avoided && !its.stalls.avoids(now_); }).empty() &&
+      !std::exchange(wants_new_plan_, true)) {
+    driver.wish_move(true);
+  }
   for (const HostId host : driver.lacked_room() ? driver.team().runners : Hosts{}) {
     if (HostStanding& its = roster_.of(host); its.is_leaving) {
       its.keep_back("the disks have no room for the checkpoint by which its guests would move", now_);
@@ -741,7 +792,8 @@ void Leader::after_checkpoint(EpochDriver& driver) {
          driver.lacked_room() ? "interrupted, and a last checkpoint did not fit on the disk" : "interrupted"});
   } else if (const auto host = driver.lacked_room(); recovery_.room().moves_to_make_room(driver) && host) {
     act(Restart{host_name(*host), blame(*host, "its disk has no room for a checkpoint")});
-  } else if (driver.stays_at_checkpoint() || (wants_new_plan_ && driver.proposal().ledger.checkpoint.epoch == epoch_)) {
+  } else if (driver.stays_at_checkpoint() ||
+             (wants_new_plan_ && driver.lacked_room() && driver.proposal().ledger.checkpoint.epoch == epoch_)) {
     call_election();
   } else {
     driver.go_on();

@@ -71,8 +71,9 @@ class Leader {
 
   // The connection broke, or the host is of no use.
   void lose(HostId host, const std::string& cause, bool has_spoilt_log = false);
-  // Both take a checkpoint first, so that no work is lost.
+  // It takes a checkpoint first, so that no work is lost.
   void interrupt();
+  // Moves guests to where a plan would now put them, while the run goes on.
   void replan();
   // Ends the run as `interrupt` does, but is not cut short by a fault. It must then be called again in the next epoch.
   void stop_at_checkpoint();
@@ -131,6 +132,10 @@ class Leader {
   void consider_rehearsing(const EpochDriver& driver);
   void review_rehearsal(const Rehearsal& rehearsal, const EpochDriver& driver);
   [[nodiscard]] std::optional<Survivors> survivors_of(const EpochDriver& driver) const;
+  void stand_still_soon();
+  void prepare_move(EpochDriver& driver);
+  // Nothing if the workers that the election has kept are in the way.
+  std::optional<Deployment> deploy(const Team& team, const CheckpointManifest& from);
   [[nodiscard]] bool awaits_last_checkpoint(Duration waited) const;
   // `keeps_workers`: if the next epoch can go on with them.
   void call_election(bool keeps_workers = false);
@@ -171,8 +176,9 @@ class Leader {
   std::optional<Election> election_;
   std::optional<CutSearch> cut_search_;  // Only in an election.
   std::optional<EpochDriver> driver_;
-  std::optional<Survivors> survivors_;    // During an election.
-  std::optional<Membership> membership_;  // Of that driver.
+  std::optional<Survivors> survivors_;            // During an election.
+  std::optional<Move::Destination> destination_;  // Likewise.
+  std::optional<Membership> membership_;          // Of that driver.
   std::optional<Rehearsal> rehearsal_;
   std::optional<CheckpointId> no_replay_from_;  // Its rehearsal has failed.
   std::string no_replay_because_;

@@ -10,8 +10,8 @@ namespace simclock::cluster {
 namespace {
 
 constexpr Duration kRestAfterFailedProbe = 1s;
-// A move restores all guests, which costs more than the replay did. Until then the host is idle, and so takes the next
-// share that is lost; and the balancer moves guests sooner if that pays.
+// A host that has just failed may well do so again. Until then it is idle, and so takes the next share that is lost;
+// and the balancer moves guests sooner if that pays.
 constexpr Duration kRestAfterReplay = 15s;
 
 Hosts staying(Hosts hosts, const Roster& roster) {
@@ -118,8 +118,7 @@ void Membership::advance(Instant clock, WallTime now) {
     } else if (!team_.runners.contains(host)) {
       driver_.retire(host, now);
     } else {
-      driver_.stay_at_next_checkpoint();
-      driver_.checkpoint_soon();
+      driver_.wish_move(true);
     }
   }
 }
@@ -149,10 +148,7 @@ void Membership::consider_moving_guests(WallTime now) try {
   if (std::erase_if(newcomers_, is_ready) > 0 &&
       (can_relieve_spares(team_) ||
        team_.io.hosts_worth_using(team_.members, driver_.proposal().manifest) > team_.runners.size())) {
-    driver_.stay_at_next_checkpoint();
-    if (is_awaited) {
-      driver_.checkpoint_soon();
-    }
+    driver_.wish_move(is_awaited);
   }
 } catch (const InputError&) {
   return;  // The present plan does.

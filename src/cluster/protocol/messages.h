@@ -5,8 +5,8 @@
 
 #include <variant>
 
+#include "cluster/protocol/handover.h"
 #include "cluster/protocol/host_list.h"
-#include "cluster/protocol/replay.h"
 #include "cluster/protocol/stall.h"
 #include "cluster/protocol/stock.h"
 #include "cluster/protocol/vote.h"
@@ -16,8 +16,9 @@ namespace simclock::cluster {
 
 // Stop whatever belongs to an older epoch, and promise never to help one again.
 struct Prepare {
-  bool keeps_workers = false;  // They live on, unheard, until the next Start or Prepare.
-  SIMCLOCK_FIELDS(keeps_workers)
+  bool keeps_workers = false;  // They live on, unheard, until the next Start, Dismiss or Prepare.
+  bool is_for_move = false;  // No worker has failed, so there is no reason to doubt the pieces that have been checked.
+  SIMCLOCK_FIELDS(keeps_workers, is_for_move)
 };
 
 struct Commit {
@@ -49,6 +50,7 @@ struct Obtain {
     kKeep,           // A copy that counts, so it must be synced.
     kNewCheckpoint,  // The same, but the run can go on without it if the disk lacks room. Also for a new volume.
     kRestore,        // For the workers to read.
+    kAhead,          // The same, for a move that is being prepared. It does no harm if some cannot be had.
     kReread,         // Fetch nothing, but read again whichever of the files the host counts as a copy of.
     kShed,           // Fetch nothing, but remove whichever of them it does not.
   };
@@ -68,7 +70,13 @@ struct Start {
   Instant permitted_until = kNever;
   Fingerprints answers_given;  // Nor other answers than these.
   std::optional<Replay> replay;
-  SIMCLOCK_FIELDS(plan, from, labels, packs, files_read, hold_at, permitted_until, answers_given, replay)
+  std::optional<Handover> handover;  // Never with a replay.
+  SIMCLOCK_FIELDS(plan, from, labels, packs, files_read, hold_at, permitted_until, answers_given, replay, handover)
+};
+
+// In place of a Start, for a host that has kept workers for which the epoch has no use.
+struct Dismiss {
+  SIMCLOCK_NO_FIELDS
 };
 
 // For a host without guests, when the workers want to run up to there. Answered with Present.
@@ -128,7 +136,7 @@ struct Discard {
 // `next`, ends it. Answered, in that epoch, with Listed or Trouble.
 struct Rehearse {
   std::optional<Epoch> next;
-  bool replays = false;  // It will start only one share, for which there is room.
+  bool replays = false;  // It will start only the lost shares, for which there is room.
   SIMCLOCK_FIELDS(next, replays)
 };
 
@@ -160,7 +168,7 @@ struct Release {
 struct Order {
   Epoch epoch;
   std::variant<Prepare, Commit, Confirm, Obtain, Start, Hold, EndHold, Prune, Discard, Rehearse, List, CallRoll, Permit,
-               FilePart, ExpectBeats, Probe, HostList, HostAnswer, Release, Merge>
+               FilePart, ExpectBeats, Probe, HostList, HostAnswer, Release, Merge, Dismiss>
       body;
   SIMCLOCK_FIELDS(epoch, body)
 };

@@ -44,7 +44,7 @@ struct Verdict {
   FailureCause cause = FailureCause::kOther;
 };
 
-// All that the protocol does to the outside. No call may call back into it.
+// All that the protocol does to the outside. No call but one may call back into it.
 class ProtocolIo {
  public:
   virtual ~ProtocolIo() = default;
@@ -58,6 +58,8 @@ class ProtocolIo {
   // For restoring `from`, on the members that the roster does not bar.
   // Throws InputError if the guests cannot fit, however small they are.
   virtual engine::Plan plan(const Hosts& members, const CheckpointManifest& from) = 0;
+  // The same while the workers run. They must go on getting permits, so it may pass on the notices of the roll call.
+  virtual engine::Plan plan_ahead(const Hosts& members, const CheckpointManifest& from) { return plan(members, from); }
   // The fill that such a plan would have.
   virtual double least_fill(const Hosts& members, const CheckpointManifest& from) = 0;
   // And how many hosts it would give guests.

@@ -20,7 +20,7 @@ inline bool allows_replays(const engine::Plan& plan) { return !plan.shares_memor
 // journal/decisions/cluster/replaying-a-lost-host.md.
 struct Replay {
   std::map<Share, HostId> homes;
-  std::optional<Share> lost;  // Only this one goes back to the checkpoint.
+  Shares lost;  // Only these go back to the checkpoint.
   network::CheckpointNumber checkpoint = 0;
   network::CheckpointNumber checkpoints_ordered = 0;
 
@@ -31,6 +31,11 @@ struct Replay {
         shares.insert(share);
       }
     }
+    return shares;
+  }
+  [[nodiscard]] Shares lost_on(HostId host) const {
+    Shares shares = shares_on(host);
+    std::erase_if(shares, [this](Share share) { return !lost.contains(share); });
     return shares;
   }
   SIMCLOCK_FIELDS(homes, lost, checkpoint, checkpoints_ordered)

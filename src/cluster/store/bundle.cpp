@@ -39,7 +39,9 @@ BundleEntry pack(const scenario::BundledFile& file, bool in_setup) {
     return {.name = file.name, .kind = BundleEntry::Kind::kFolder, .mode = mode};
   }
   if (!fs::is_symlink(status) && scenario::is_bundled_image(file.name)) {
-    return {.name = file.name, .sent_as = rootfs::id_of_packed(file.source)};
+    return {.name = file.name,
+            .sent_as = rootfs::id_of_packed(file.source),
+            .strong_id = rootfs::strong_id_of_packed(file.source)};
   }
   KeyFinder finder;
   const bool runnable = (status.permissions() & fs::perms::owner_exec) != fs::perms::none;
@@ -55,11 +57,14 @@ BundleEntry pack(const scenario::BundledFile& file, bool in_setup) {
   } else {
     const uint64_t size = fs::file_size(file.source);
     ContentSummer summer;
+    StrongSummer strong_summer;
     for_each_data(FileDescriptor::open(file.source, O_RDONLY), size, [&](uint64_t offset, ByteView bytes) {
       summer.add(offset, bytes);
+      strong_summer.add(offset, bytes);
       finder.add(as_text(bytes));
     });
     entry.sent_as = summer.finish(size);
+    entry.strong_id = strong_summer.finish(size);
   }
   if (fs::is_symlink(status) ? finder.has_found()
                              : finder.has_found_in_whole(FileDescriptor::open(file.source, O_RDONLY).get())) {
@@ -75,6 +80,22 @@ auto reading(const scenario::BundledFile& file, Read read) try {
   return read();
 } catch (const std::system_error& error) {
   throw InputError(fmt::format("cannot read {}: {}", file.source, error.code().message()));
+}
+
+// Hosts keep one file for each id.
+void demand_distinct_ids(const std::vector<scenario::BundledFile>& files, const std::vector<BundleEntry>& bundle) {
+  std::map<ContentId, size_t> firsts;
+  for (size_t item = 0; item < files.size(); ++item) {
+    if (const std::optional<ContentId>& id = bundle[item].sent_as) {
+      const size_t first = firsts.try_emplace(*id, item).first->second;
+      if (bundle[first].strong_id != bundle[item].strong_id) {
+        throw InputError(
+            fmt::format("{} and {} differ but have the same XXH3 sums, by which hosts tell large files apart; put both "
+                        "in one image",
+                        files[first].source, files[item].source));
+      }
+    }
+  }
 }
 
 // Its unpacked copy has this, which an agent can always read and remove.
@@ -115,6 +136,7 @@ std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario) {
   in_parallel(bundle.size(), kReadersAtOnce, [&](size_t item, size_t) {
     bundle[item] = reading(scenario.bundle[item], [&] { return pack(scenario.bundle[item], in_setup[item]); });
   });
+  demand_distinct_ids(scenario.bundle, bundle);
   const bool uses_hosts = std::ranges::any_of(scenario.guests, &std::string::empty, &scenario::Guest::image);
   if (std::string cache = read_loader_cache(); !cache.empty() && uses_hosts) {
     bundle.push_back({scenario::kBundledLoaderCache, BundleEntry::Kind::kFile, std::move(cache)});
@@ -130,6 +152,16 @@ std::vector<ContentId> sent_apart(const std::vector<BundleEntry>& bundle) {
     }
   }
   return {ids.begin(), ids.end()};
+}
+
+StrongIds strong_ids_in(const std::vector<BundleEntry>& bundle) {
+  StrongIds ids;
+  for (const BundleEntry& entry : bundle) {
+    if (entry.sent_as && !entry.strong_id.empty()) {
+      ids.emplace(*entry.sent_as, entry.strong_id);
+    }
+  }
+  return ids;
 }
 
 std::set<ContentId> images_in(const std::vector<BundleEntry>& bundle) {
@@ -176,6 +208,7 @@ std::vector<fs::path> unpack_bundle(const std::vector<BundleEntry>& bundle, cons
 
 std::vector<guest::Sighting> describe_bundle(const std::vector<BundleEntry>& bundle, const fs::path& folder) {
   std::vector<guest::Sighting> facts;
+  std::set<ContentId> sent;
   for (const BundleEntry& entry : bundle) {
     const auto add = [&](guest::Sighting::Kind kind, const auto& answer) {
       facts.push_back({kind, path_inside(folder, entry.name), std::string(as_text(bytes_of(answer)))});
@@ -194,7 +227,9 @@ std::vector<guest::Sighting> describe_bundle(const std::vector<BundleEntry>& bun
         guest::HostFileStatus{.mode = S_IFREG | mode_of(entry), .size = size_of(entry)});
     if (entry.sent_as) {
       add(guest::Sighting::Kind::kSentAs, *entry.sent_as);
-      facts.push_back({guest::Sighting::Kind::kSentAs, entry.sent_as->name()});
+      if (sent.insert(*entry.sent_as).second) {
+        facts.push_back({guest::Sighting::Kind::kSentAs, entry.sent_as->name(), path_inside(folder, entry.name)});
+      }
       continue;
     }
     StreamHash checksum;

@@ -24,7 +24,8 @@ struct BundleEntry {
   std::string contents;
   std::optional<ContentId> sent_as;  // In place of the contents, for a large file.
   std::optional<uint32_t> mode;      // The permission bits that guests see, if it has a source.
-  SIMCLOCK_FIELDS(name, kind, contents, SinceFormat(3, sent_as), SinceFormat(5, mode))
+  StrongId strong_id;                // Of a large file, unless an earlier release began the run.
+  SIMCLOCK_FIELDS(name, kind, contents, SinceFormat(3, sent_as), SinceFormat(5, mode), SinceFormat(12, strong_id))
 };
 
 // This machine's, which goes into the bundle unless every guest has an image. Empty if it has none.
@@ -34,6 +35,7 @@ std::string read_loader_cache();
 std::vector<BundleEntry> pack_bundle(const scenario::Scenario& scenario);
 // Each of the large files, once.
 std::vector<ContentId> sent_apart(const std::vector<BundleEntry>& bundle);
+StrongIds strong_ids_in(const std::vector<BundleEntry>& bundle);
 // Those of them that are packed images.
 std::set<ContentId> images_in(const std::vector<BundleEntry>& bundle);
 

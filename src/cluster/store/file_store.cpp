@@ -246,6 +246,18 @@ void FileStore::sync(const std::vector<std::string>& names) {
   copies_.insert(names.begin(), names.end());
 }
 
+void FileStore::write_out(const std::vector<std::string>& names) {
+  in_parallel(names.size(), kSyncThreads, [&](size_t item, size_t) {
+    try {
+      sync_or_forget(folder_ / names[item]);
+    } catch (const std::system_error&) {
+      // Whoever needs it then checks it, and meets the same disk.
+      const std::scoped_lock lock(mutex_);
+      checked_.erase(names[item]);
+    }
+  });
+}
+
 FileDescriptor FileStore::begin_log(const std::string& name) const {
   const DiskWait waiting(folder_ / name);
   make_folders_for(folder_, name);
@@ -267,7 +279,10 @@ void FileStore::begin_epoch(Epoch epoch) {
   const std::string prefix = fs::path(kLogsFolder) / epoch.name();
   const bool returns = std::exchange(growing_, prefix) == prefix;
   std::erase_if(copies_, [&](const std::string& name) { return returns || !name.starts_with(growing_); });
-  // The epoch before may have ended since a worker met rot in one of them, which changes no stamp.
+}
+
+void FileStore::doubt_pieces() {
+  const std::scoped_lock lock(mutex_);
   std::erase_if(checked_, [](const auto& file) {
     return file.first.starts_with(kCheckpointsFolder) || is_final_file(file.first);
   });

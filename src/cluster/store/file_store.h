@@ -55,6 +55,10 @@ class FileStore {
   // Throws NoRoomForRecords.
   void detach(const std::string& name) const;
   void begin_epoch(Epoch epoch);
+  // Syncs files that are no copies, and may have been pruned.
+  void write_out(const std::vector<std::string>& names);
+  // They are read again before they count. An epoch may have ended since a worker met rot, which changes no stamp.
+  void doubt_pieces();
   bool counts_as_copy(const std::string& name);
 
   // Both throw std::runtime_error if a file that counts as a copy is gone or damaged. The first reads only logs that

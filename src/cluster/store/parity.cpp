@@ -1,11 +1,11 @@
 #include "cluster/store/parity.h"
 
-#include <emmintrin.h>
 #include <fcntl.h>
 
 #include <algorithm>
 #include <array>
 #include <cstddef>
+#include <cstring>
 #include <optional>
 
 #include "base/disk_reserve.h"
@@ -85,16 +85,22 @@ struct ParityStripe {
 namespace {
 
 // `checks` is a column's two blocks, from the place of the first byte.
-void add_to_column(uint8_t* checks, ByteView bytes) {
+[[gnu::target_clones("avx2", "default")]] void add_to_column(uint8_t* checks, ByteView bytes) {
+  using Vector [[gnu::vector_size(32)]] = int8_t;
+  using Unsigned [[gnu::vector_size(32)]] = uint8_t;
   size_t at = 0;
-  for (; at + sizeof(__m128i) <= bytes.size(); at += sizeof(__m128i)) {
-    auto* const plain = reinterpret_cast<__m128i*>(checks + at);
-    auto* const weighted = reinterpret_cast<__m128i*>(checks + kBlockBytes + at);
-    const __m128i added = _mm_loadu_si128(reinterpret_cast<const __m128i*>(&bytes[at]));
-    const __m128i before = _mm_loadu_si128(weighted);
-    const __m128i carries = _mm_cmplt_epi8(before, _mm_setzero_si128()) & _mm_set1_epi8(0x1d);
-    _mm_storeu_si128(plain, _mm_loadu_si128(plain) ^ added);
-    _mm_storeu_si128(weighted, _mm_add_epi8(before, before) ^ carries ^ added);
+  for (; at + sizeof(Vector) <= bytes.size(); at += sizeof(Vector)) {
+    Unsigned added;
+    Unsigned plain;
+    Unsigned weighted;
+    std::memcpy(&added, &bytes[at], sizeof added);
+    std::memcpy(&plain, checks + at, sizeof plain);
+    std::memcpy(&weighted, checks + kBlockBytes + at, sizeof weighted);
+    const Unsigned carries = reinterpret_cast<Unsigned>(reinterpret_cast<Vector>(weighted) < 0) & 0x1d;
+    plain ^= added;
+    weighted = (weighted + weighted) ^ carries ^ added;
+    std::memcpy(checks + at, &plain, sizeof plain);
+    std::memcpy(checks + kBlockBytes + at, &weighted, sizeof weighted);
   }
   for (; at < bytes.size(); ++at) {
     checks[at] ^= bytes[at];

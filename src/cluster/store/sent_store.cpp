@@ -138,6 +138,9 @@ bool read_data(const fs::path& path, uint64_t from, uint64_t end, const OnData& 
 
 std::string sent_file_name(const ContentId& id) { return fs::path(kSentFolder) / id.name(); }
 
+TwinCheck::TwinCheck(const StrongIds& strong_ids, const ContentId& id)
+    : expected_(strong_ids.contains(id) ? strong_ids.at(id) : ""), size_(id.size) {}
+
 bool SentStore::seems_to_hold(const ContentId& id) const {
   const auto stamp = stamp_of(path_of(id));
   return stamp && stamp->size == guest::kept_size_of(id);
@@ -180,16 +183,29 @@ std::vector<ContentId> SentStore::lacking(std::vector<ContentId> wanted) const {
   return wanted;
 }
 
-void SentStore::borrow(const std::vector<ContentId>& wanted, const fs::path& runs_folder) const {
+void SentStore::borrow(const std::vector<ContentId>& wanted, const StrongIds& strong_ids, const fs::path& runs_folder,
+                       const std::function<StrongIds(const fs::path&)>& strong_ids_of) const {
   std::vector<ContentId> missing = lacking(wanted);
   std::error_code error;
   for (fs::directory_iterator run(runs_folder, error); !error && !missing.empty() && run != fs::directory_iterator();
        run.increment(error)) {
     SentStore other(run->path(), on_progress_);
     other.trust(trusted_);
+    std::optional<StrongIds> theirs;
+    const auto has_the_same = [&](const ContentId& id) {
+      if (!theirs) {
+        theirs = strong_ids_of(run->path());
+      }
+      if (theirs->contains(id) && strong_ids.contains(id)) {
+        return theirs->at(id) == strong_ids.at(id) && other.holds(id);
+      }
+      TwinCheck check(strong_ids, id);
+      return other.read_and_check(id, std::bind_front(&TwinCheck::add, &check)) && check.passes();
+    };
     std::erase_if(missing, [&](const ContentId& id) {
       try {
-        return run->path() != run_folder_ && other.holds(id) && link_from(other, id) && checked_.insert(id).second;
+        return run->path() != run_folder_ && other.seems_to_hold(id) && has_the_same(id) && link_from(other, id) &&
+               checked_.insert(id).second;
       } catch (const std::system_error&) {
         return false;  // That run is being removed.
       }
@@ -212,7 +228,8 @@ bool SentStore::link_from(const SentStore& other, const ContentId& id) const try
   return false;
 }
 
-void SentStore::receive(const ContentId& id, const std::function<void(const OnData&)>& source) const {
+void SentStore::receive(const ContentId& id, const StrongIds& strong_ids,
+                        const std::function<void(const OnData&)>& source) const {
   // A coordinator that has been replaced may still be sending. Then one of the two is asked to send again.
   const fs::path part = path_of(id) += ".part";
   fs::create_directory(part.parent_path());
@@ -226,8 +243,12 @@ void SentStore::receive(const ContentId& id, const std::function<void(const OnDa
   const OnExit tidy(remove_parts);
   Intake intake(run_folder_, part, new_parity, id);
   const auto made = stamp_of(part);
-  source([&](uint64_t offset, ByteView bytes) { intake.add(offset, bytes); });
-  if (intake.finish() && made && stamp_of(part).value_or(FileStamp{}).inode == made->inode) {
+  TwinCheck check(strong_ids, id);
+  source([&](uint64_t offset, ByteView bytes) {
+    intake.add(offset, bytes);
+    check.add(offset, bytes);
+  });
+  if (intake.finish() && check.passes() && made && stamp_of(part).value_or(FileStamp{}).inode == made->inode) {
     // It may have been mended from the one that it replaces, which may be the last.
     if (stamp_of(path_of(id))) {
       sync_or_forget(part);

@@ -13,6 +13,13 @@ namespace {
 
 constexpr std::string_view kSetupKind = "SCSETUP\n";
 
+std::string read_stored_setup(const std::filesystem::path& run_folder) {
+  std::string file;
+  read_copy(run_folder / kSetupFile, 0, std::numeric_limits<int64_t>::max(),
+            [&](ByteView chunk) { file += as_text(chunk); });
+  return file;
+}
+
 }  // namespace
 
 std::map<ContentId, std::string> sources_of_sent_files(const Setup& setup) {
@@ -39,10 +46,14 @@ std::optional<uint64_t> setup_checksum(std::string_view file) {
 }
 
 std::optional<uint64_t> stored_setup_checksum(const std::filesystem::path& run_folder) {
-  std::string file;
-  read_copy(run_folder / kSetupFile, 0, std::numeric_limits<int64_t>::max(),
-            [&](ByteView chunk) { file += as_text(chunk); });
-  return setup_checksum(file);
+  return setup_checksum(read_stored_setup(run_folder));
+}
+
+StrongIds stored_strong_ids(const std::filesystem::path& run_folder) try {
+  const auto setup = decode_setup(read_stored_setup(run_folder));
+  return setup ? strong_ids_in(setup->bundle) : StrongIds{};
+} catch (const std::exception&) {
+  return {};  // Another release may have written it.
 }
 
 bool is_repeatable(const scenario::Scenario& scenario) {

@@ -57,7 +57,7 @@ bool RemoteFiles::read(HostId host, const ReadRequest& request, const std::funct
   break_when_cut_off(channel->descriptor(), address_book_.host_timeout);
   const Patience patience{address_book_.host_timeout, stop};
   say(*channel, request, patience);
-  uint64_t left = request.length;
+  uint64_t left = request.bytes_in_answer();
   while (left > 0) {
     const ByteView chunk = channel->await_message(patience);
     if (chunk.size() > left || stop.stop_requested()) {

@@ -18,7 +18,7 @@
 namespace simclock::cluster {
 
 // Comes first in a greeting, and changes whenever any message does.
-inline constexpr uint32_t kWireVersion = 14;
+inline constexpr uint32_t kWireVersion = 15;
 
 // Answered with Facts. The caller may then hang up, or send Join.
 struct Inquiry {
@@ -39,11 +39,10 @@ struct Inquiry {
 // The connection is then one of the epoch's links between hosts.
 struct PeerCall {
   Epoch epoch;
-  HostId from = 0;
-  // If the caller replays the share `from`: the share that is to feed it, and since which checkpoint.
-  std::optional<uint32_t> feeder;
-  uint64_t since = 0;
-  SIMCLOCK_FIELDS(epoch, from, feeder, since)
+  uint32_t from = 0;  // Both are shares.
+  uint32_t to = 0;
+  std::optional<uint64_t> fed_since;  // If the caller is replayed and the other is not: the number of the checkpoint.
+  SIMCLOCK_FIELDS(epoch, from, to, fed_since)
 };
 
 // Any number of ReadRequests follow.
@@ -212,12 +211,29 @@ struct Joined {
 
 // Answered with the bytes, in chunks. An empty chunk ends the answer early: the agent does not have them all.
 struct ReadRequest {
+  struct Stretch {
+    uint64_t start = 0;
+    uint64_t end = 0;
+    SIMCLOCK_FIELDS(start, end)
+  };
+  using Digest = std::array<uint8_t, 32>;
+
   std::string name;
   uint64_t offset = 0;
   uint64_t length = 0;
   // Of the file up to the end of those bytes. A host whose copy lacks it, even when mended, then sends nothing.
   std::optional<uint64_t> checksum;
-  SIMCLOCK_FIELDS(name, offset, length, checksum)
+  // In order, and among those bytes. The caller believes that it has them, so their SHA-256 ends the answer instead.
+  std::vector<Stretch> skipped;
+
+  [[nodiscard]] uint64_t bytes_in_answer() const {
+    uint64_t bytes = length + (skipped.empty() ? 0 : sizeof(Digest));
+    for (const Stretch& stretch : skipped) {
+      bytes -= stretch.end - stretch.start;
+    }
+    return bytes;
+  }
+  SIMCLOCK_FIELDS(name, offset, length, checksum, skipped)
 };
 
 }  // namespace simclock::cluster

@@ -14,7 +14,8 @@ constexpr size_t kCatalogBytesInOneWrite = 1 << 20;
 constexpr const char* kDamagedCatalog = "a catalog of files is damaged";
 
 struct CatalogTrailer {
-  static constexpr std::array<char, 8> kFormat{'S', 'C', 'C', 'A', 'T', 'L', 'G', '1'};
+  static constexpr std::array<char, 8> kFormat{'S', 'C', 'C', 'A', 'T', 'L', 'G', '2'};
+  static constexpr std::array<char, 8> kFormatWithoutNumbers{'S', 'C', 'C', 'A', 'T', 'L', 'G', '1'};
 
   uint64_t entries = 0;
   uint64_t checksum = 0;
@@ -49,10 +50,10 @@ void CatalogWriter::end_run() {
   runs_.number(run_.count);
 }
 
-void CatalogWriter::end_file(const ContentId& id) {
+void CatalogWriter::end_file(GuestId guest, uint32_t number, const ContentId& id) {
   end_run();
   const ByteView runs = runs_.view();
-  entries_.push_back({id, flushed_.length() + unwritten_.size(), runs.size(), hash64(runs)});
+  entries_.push_back({id, flushed_.length() + unwritten_.size(), runs.size(), hash64(runs), guest, number});
   append(unwritten_, runs);
   run_ = {};
   next_block_ = 0;
@@ -61,6 +62,12 @@ void CatalogWriter::end_file(const ContentId& id) {
   if (unwritten_.size() >= kCatalogBytesInOneWrite) {
     flush();
   }
+}
+
+void CatalogWriter::repeat_file(GuestId guest, uint32_t number, size_t entry) {
+  CatalogEntry& repeated = entries_.emplace_back(CatalogEntry(entries_.at(entry)));
+  repeated.guest = guest;
+  repeated.number = number;
 }
 
 void CatalogWriter::flush() {
@@ -83,12 +90,17 @@ WrittenPack CatalogWriter::finish() {
 std::vector<CatalogEntry> read_catalog(const ReadRange& read, uint64_t length) {
   CatalogTrailer trailer;
   const uint64_t end = length - sizeof trailer;
-  records::require(length >= sizeof trailer && read(end, mutable_bytes_of(trailer)) &&
-                       trailer.format == CatalogTrailer::kFormat && trailer.entries <= end / sizeof(CatalogEntry),
+  records::require(length >= sizeof trailer && read(end, mutable_bytes_of(trailer)), kDamagedCatalog);
+  const bool has_numbers = trailer.format != CatalogTrailer::kFormatWithoutNumbers;
+  const size_t each = has_numbers ? sizeof(CatalogEntry) : offsetof(CatalogEntry, guest);
+  records::require((!has_numbers || trailer.format == CatalogTrailer::kFormat) && trailer.entries <= end / each,
                    kDamagedCatalog);
-  std::vector<CatalogEntry> entries(trailer.entries);
-  const MutableByteView bytes(reinterpret_cast<uint8_t*>(entries.data()), std::span(entries).size_bytes());
+  Bytes bytes(trailer.entries * each);
   read_checked(read, end - bytes.size(), bytes, trailer.checksum);
+  std::vector<CatalogEntry> entries(trailer.entries);
+  for (size_t entry = 0; entry < entries.size(); ++entry) {
+    copy_bytes(ByteView(bytes).subspan(entry * each, each), mutable_bytes_of(entries[entry]).data());
+  }
   return entries;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-// A catalog says where in the packs the contents of one worker's final files lie. The records have only their ids,
-// which are the same wherever and however often a guest has run. docs/internals/files.md has the format.
+// A catalog says where in the packs the contents of one worker's final files lie. The records have only their numbers
+// and ids, which are the same wherever and however often a guest has run. docs/internals/files.md has the format.
 
 #include <filesystem>
 #include <functional>
@@ -34,6 +34,9 @@ struct CatalogEntry {
   uint64_t offset = 0;
   uint64_t length = 0;
   uint64_t checksum = 0;
+  // Both are 0 in a catalog of 0.15.0, which has one entry for each id.
+  GuestId guest = 0;
+  uint32_t number = 0;
 };
 
 // Disk errors throw std::system_error.
@@ -43,7 +46,9 @@ class CatalogWriter {
 
   // One file's blocks, in order.
   void add(uint64_t block, PackId pack, uint32_t slot);
-  void end_file(const ContentId& id);
+  void end_file(GuestId guest, uint32_t number, const ContentId& id);
+  // For another file that has the same blocks as an earlier one, which is given by its position.
+  void repeat_file(GuestId guest, uint32_t number, size_t entry);
 
   // The file is then whole, but not synced. The answer has its path.
   WrittenPack finish();

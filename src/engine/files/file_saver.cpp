@@ -17,6 +17,7 @@ FileSaver::FileSaver(const std::filesystem::path& scratch, uint32_t worker, Reco
 void FileSaver::save(uint32_t local, GuestId id, guest::Guest& guest) {
   local_ = local;
   guest_ = id;
+  last_number_ = 0;
   guest.export_files(*this);
   if (failure_) {
     std::rethrow_exception(failure_);
@@ -30,16 +31,11 @@ void FileSaver::begin(std::string_view path, uint32_t mode) {
   }
 }
 
-void FileSaver::record_id(const ContentId& id) {
-  record_({local_, FileStep::Kind::kOnHosts, id.size, bytes_of(std::array{id.low, id.high})});
-}
-
-bool FileSaver::end_by_reference(const ContentId& id, bool is_sent) {
-  const bool is_known = is_sent || ids_.contains(id);
-  if (is_known && !failure_) {
-    record_id(id);
+void FileSaver::end_as_sent(const ContentId& id) {
+  if (!failure_) {
+    const records::FileReference reference{id.low, id.high};
+    record_({local_, FileStep::Kind::kOnHosts, id.size, bytes_of(reference).first(reference.kBytesWithoutNumber)});
   }
-  return is_known;
 }
 
 void FileSaver::contents(uint64_t offset, ByteView bytes) try {
@@ -98,6 +94,16 @@ void FileSaver::add_block(uint64_t number, blocks::BlockId block) {
   blocks_.push_back(block);
 }
 
+// Of the file that is being added. Equal blocks have equal references, and no others do.
+bool FileSaver::has_blocks_of(size_t file) const {
+  const File before = file == 0 ? File{} : files_[file - 1];
+  const auto ends_as = [](const auto& all, size_t start, size_t other_start, size_t other_end) {
+    return std::equal(all.begin() + start, all.end(), all.begin() + other_start, all.begin() + other_end);
+  };
+  return ends_as(extents_, last_file().extents_end, before.extents_end, files_[file].extents_end) &&
+         ends_as(blocks_, last_file().blocks_end, before.blocks_end, files_[file].blocks_end);
+}
+
 void FileSaver::end(uint64_t size) try {
   if (failure_) {
     return;
@@ -107,12 +113,20 @@ void FileSaver::end(uint64_t size) try {
   }
   close_block();
   const ContentId id = summer_.finish(size);
-  if (ids_.insert(id).second) {
-    files_.push_back({id, extents_.size(), blocks_.size()});
+  File file{guest_, ++last_number_, id};
+  const auto [first, last] = distinct_files_.equal_range(id);
+  if (const auto same = std::find_if(first, last, [this](const auto& each) { return has_blocks_of(each.second); });
+      same != last) {
+    file.repeats = same->second;
+    extents_.resize(last_file().extents_end);
+    blocks_.resize(last_file().blocks_end);
+  } else {
+    distinct_files_.emplace(id, files_.size());
   }
-  extents_.resize(last_file().extents_end);
-  blocks_.resize(last_file().blocks_end);
-  record_id(id);
+  file.extents_end = extents_.size();
+  file.blocks_end = blocks_.size();
+  files_.push_back(file);
+  record_({local_, FileStep::Kind::kOnHosts, size, bytes_of(records::FileReference{id.low, id.high, file.number})});
 } catch (const std::exception&) {
   failure_ = std::current_exception();
 }
@@ -133,7 +147,8 @@ std::vector<WrittenPack> FileSaver::finish() {
         catalog.add(extents_[extent].first_block + number, pack, slot);
       }
     }
-    catalog.end_file(file.id);
+    file.repeats ? catalog.repeat_file(file.guest, file.number, *file.repeats)
+                 : catalog.end_file(file.guest, file.number, file.id);
   }
   std::vector<WrittenPack> written = packs.files();
   written.push_back(catalog.finish());

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 #include <functional>
-#include <set>
+#include <map>
 
 #include "blocks/store.h"
 #include "engine/files/catalog.h"
@@ -29,21 +29,25 @@ class FileSaver final : public guest::FileSink {
   struct Extent {
     uint64_t first_block = 0;
     uint64_t count = 0;
+    bool operator==(const Extent&) const = default;
   };
   // Its extents and blocks end there, and begin where those of the last one end.
   struct File {
+    GuestId guest = 0;
+    uint32_t number = 0;
     ContentId id;
     size_t extents_end = 0;
     size_t blocks_end = 0;
+    std::optional<size_t> repeats;  // The position of an earlier one with the same blocks. It then has none itself.
   };
 
   void begin(std::string_view path, uint32_t mode) override;
-  bool end_by_reference(const ContentId& id, bool is_sent) override;
+  void end_as_sent(const ContentId& id) override;
   void contents(uint64_t offset, ByteView bytes) override;
   void stored_blocks(uint64_t first, std::span<const blocks::BlockId> blocks) override;
   void end(uint64_t size) override;
 
-  void record_id(const ContentId& id);
+  [[nodiscard]] bool has_blocks_of(size_t file) const;
   void close_block();
   void put_block(uint64_t number, const uint8_t* bytes);
   void add_block(uint64_t number, blocks::BlockId block);
@@ -57,13 +61,14 @@ class FileSaver final : public guest::FileSink {
 
   uint32_t local_ = 0;
   GuestId guest_ = 0;
+  uint32_t last_number_ = 0;  // Of that guest's files.
   bool is_regular_ = false;
   ContentSummer summer_;
   std::optional<uint64_t> open_block_;  // Of which `block_` holds what has come.
   blocks::Block block_{};
 
   // Asking where a block is seals its pack, so that waits until all are in.
-  std::set<ContentId> ids_;
+  std::multimap<ContentId, size_t> distinct_files_;
   std::vector<File> files_;
   std::vector<Extent> extents_;
   std::vector<blocks::BlockId> blocks_;

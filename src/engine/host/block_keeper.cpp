@@ -14,8 +14,8 @@ constexpr size_t kMostTendingThreads = 4;
 
 BlockKeeper::BlockKeeper(const HostJob& job, size_t workers, const std::function<void(EngineEvent)>& on_event)
     : memory_(blocks::Store::create(job.scratch_folder, workers, job.host)), store_(memory_), keeper_(store_) {
-  for (const std::string& path : job.restore ? job.restore->packs : std::vector<std::string>{}) {
-    listed_[job.restore->at].insert(pack_at(path).value_or(0));
+  if (job.restore) {
+    note_restore(*job.restore);
   }
   while (threads_.size() < std::min({std::max<size_t>(job.spare_cores, 1), workers, kMostTendingThreads})) {
     threads_.emplace_back([this, &on_event] {
@@ -42,6 +42,13 @@ void BlockKeeper::tend() {
       is_lack_of_room(error) ? void() : throw;
     }
     keeper_.await_ring(rings);
+  }
+}
+
+void BlockKeeper::note_restore(const RestorePoint& point) {
+  const std::scoped_lock lock(mutex_);
+  for (const std::string& path : point.packs) {
+    listed_[point.at].insert(pack_at(path).value_or(0));
   }
 }
 

@@ -20,6 +20,8 @@ class BlockKeeper {
   [[nodiscard]] int descriptor() const { return memory_.get(); }
   [[nodiscard]] const blocks::Store& store() const { return store_; }
 
+  // Before any worker restores guests from there.
+  void note_restore(const RestorePoint& point);
   // Before any worker is told. `committed` is the instant of the checkpoint that it builds on.
   void begin_checkpoint(Instant committed);
   // Gives the checkpoint those of a worker's packs that it does not have yet, and tells of each. It throws as a

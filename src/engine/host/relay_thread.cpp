@@ -46,7 +46,7 @@ RelayThread::RelayThread(const HostJob& job, Exchange& exchange, const FileDescr
       on_event_(on_event),
       layout_(decode<PlanLayout>(job.plan.details)),
       relay_(exchange, job.plan, job.host, layout_, Grid(job.scenario.window),
-             {job.most_kept_bytes, job.replays_from, job.restore ? job.restore->at : kStart},
+             {job.most_kept_bytes, job.replays_from, job.restore ? job.restore->at : kStart, job.fellows},
              [this] {
                if (stopping_) {
                  throw Stopping{};
@@ -58,9 +58,9 @@ RelayThread::RelayThread(const HostJob& job, Exchange& exchange, const FileDescr
       may_spin_(exchange.relay_has_core() && !job.cpus.empty() &&
                 job.plan.lookahead_between_hosts + job.scenario.window < kLookaheadWorthSpinning),
       beat_(job.beat),
-      is_mute_(job.replays_from && job.hold_at != kNever),
       keeps_traffic_(job.most_kept_bytes() > 0) {
   steps_.open("relay" + std::to_string(job.host), job.host, job.restore ? job.restore->at : kStart);
+  relay_.set_mute(job.replays_from && job.hold_at != kNever);
   watch(EPOLL_CTL_ADD, kBell, EPOLLIN | EPOLLET);
   for (auto& given : links) {
     links_[given.first].line = std::move(given.second);
@@ -119,7 +119,7 @@ bool RelayThread::give_up_kept_traffic() {
 }
 
 void RelayThread::let_speak() {
-  ask([this] { is_mute_ = false; });
+  ask([this] { relay_.set_mute(false); });
 }
 
 void RelayThread::feed(uint32_t host, std::shared_ptr<PeerLink> line, network::CheckpointNumber since) {
@@ -149,13 +149,14 @@ RelayThread::Link RelayThread::swap_link(uint32_t host, Link link) {
   if (!links_.at(host).is_broken) {
     watch(EPOLL_CTL_ADD, host, EPOLLIN | EPOLLOUT);
   }
+  for (const Bytes& message : std::exchange(links_.at(host).withheld, {})) {
+    send(host, message);
+  }
   return link;
 }
 
 void RelayThread::tell_peers() {
-  if (is_mute_) {
-    relay_.keep_silent();
-  } else if (may_tell_peers()) {
+  if (may_tell_peers()) {
     relay_.tell_peers([this](uint32_t host, ByteView message) { send(host, message); });
   }
   if (relay_.has_replayed() && !std::exchange(has_replayed_, true)) {
@@ -197,7 +198,8 @@ void RelayThread::weigh(ByteView message) {
 
 void RelayThread::send(uint32_t host, ByteView message) {
   if (const auto old = set_aside_.find(host); old != set_aside_.end() && !old->second.is_broken) {
-    old->second.line->send(message);
+    message.empty() ? old->second.line->send(message)
+                    : void(old->second.withheld.emplace_back(message.begin(), message.end()));
   }
   Link& link = links_.at(host);
   if (link.is_broken) {

@@ -45,6 +45,7 @@ class RelayThread {
     size_t unflushed_bytes = 0;       // At most.
     bool asks_to_hold = false;
     bool is_broken = false;
+    std::vector<Bytes> withheld;  // While it is set aside.
   };
 
   void run();
@@ -71,7 +72,8 @@ class RelayThread {
   Exchange& exchange_;
   const FileDescriptor& bell_;
   std::map<uint32_t, Link> links_;
-  // To hosts whose stand-ins have yet to speak. They are sent all that those are, but are not listened to.
+  // To hosts whose stand-ins have yet to speak. They are not listened to, and get what those are sent only if they are
+  // turned back to. On later clocks, they could do far more than the feed lets a stand-in expect.
   std::map<uint32_t, Link> set_aside_;
   const std::function<void(EngineEvent)>& on_event_;
   PlanLayout layout_;
@@ -85,7 +87,6 @@ class RelayThread {
   std::deque<Letter> inbox_;
   size_t inbox_bytes_ = 0;  // Since it was last empty.
   bool peers_hold_ = false;
-  bool is_mute_;
   bool has_replayed_ = false;
   std::mutex errands_mutex_;
   std::vector<std::function<void()>> errands_;

@@ -39,7 +39,7 @@ void WritingCores::count_standing(int change) {
 void WritingCores::lock() {
   std::unique_lock lock(mutex_);
   freed_.wait(lock, [this] {
-    return taken_ == 0 || taken_ + standing_ < spare_ + (standing_ > 0 || !has_spare() ? workers_ : 0);
+    return taken_ == 0 || taken_ + standing_ < spare_ + (standing_ > 0 || !has_spare() ? workers_.load() : 0);
   });
   ++taken_;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -15,7 +16,11 @@ namespace simclock::engine {
 // A lock that as many threads can hold as the host has cores for writing packs.
 class WritingCores {
  public:
-  WritingCores(size_t spare, size_t workers) : spare_(spare), workers_(workers) {}
+  // For each plan, before any checkpoint of it.
+  void divide(size_t spare, size_t workers) {
+    spare_ = spare;
+    workers_ = workers;
+  }
 
   // With fewer, writing beside the workers delays them more than writing a little themselves.
   [[nodiscard]] bool has_spare() const { return spare_ * kMostWorkersForASpareCore >= workers_; }
@@ -29,8 +34,8 @@ class WritingCores {
  private:
   static constexpr size_t kMostWorkersForASpareCore = 8;
 
-  const size_t spare_;
-  const size_t workers_;
+  std::atomic<size_t> spare_ = 0;
+  std::atomic<size_t> workers_ = 0;
   std::mutex mutex_;
   std::condition_variable freed_;
   size_t standing_ = 0;

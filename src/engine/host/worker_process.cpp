@@ -17,10 +17,12 @@
 
 namespace simclock::engine {
 
-WorkerProcess::WorkerProcess(const std::string& program, WorkerId worker, const FileDescriptor& job,
-                             const Exchange::Descriptors& exchange, Spool& spool,
-                             const std::function<void(EngineEvent)>& on_event)
-    : worker_(worker), spool_(spool), last_words_(memfd_create("simclock-worker-errors", MFD_CLOEXEC)) {
+WorkerProcess::WorkerProcess(const std::string& program, WorkerId worker, uint32_t writer, const FileDescriptor& world,
+                             std::unique_ptr<Spool> spool, const std::function<void(EngineEvent)>& on_event)
+    : worker_(worker),
+      writer_(writer),
+      spool_(std::move(spool)),
+      last_words_(memfd_create("simclock-worker-errors", MFD_CLOEXEC)) {
   std::array<int, 2> pair{};
   if (!last_words_ || socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair.data()) != 0) {
     throw_errno("cannot make a line to a worker");
@@ -32,9 +34,8 @@ WorkerProcess::WorkerProcess(const std::string& program, WorkerId worker, const 
   task_ = std::make_unique<SharedTask>(task_memory);
   const auto file = FileDescriptor::open(program, O_PATH);
   pid_ = start_child({.arguments = {"simclock-worker", std::to_string(worker)},
-                      .descriptors = {nothing.get(), last_words_.get(), last_words_.get(), far_end.get(), job.get(),
-                                      exchange.memory.get(), exchange.relay_bell.get(), task_memory.get(),
-                                      spool.descriptor(), spool.blocks().descriptor()},
+                      .descriptors = {nothing.get(), last_words_.get(), last_words_.get(), far_end.get(), world.get(),
+                                      task_memory.get(), spool_->descriptor(), spool_->blocks().descriptor()},
                       .open_program = file.get()});
   listener_ = std::thread([this, &on_event] { listen(on_event); });
 }
@@ -51,9 +52,22 @@ void WorkerProcess::kill() {
   shutdown(socket_.get(), SHUT_RDWR);
 }
 
+void WorkerProcess::post(std::optional<WorkerId> worker, const FileDescriptor& job,
+                         const Exchange::Descriptors& exchange) {
+  worker_ = worker.value_or(worker_);
+  is_retiring_ = !worker;
+  try {
+    write_frame(socket_, encode(Posting{worker, writer_}));
+    send_descriptors(socket_, {job.get(), exchange.memory.get(), exchange.relay_bell.get()});
+  } catch (const std::system_error& error) {
+    // If it has died, the listener says so.
+    error.code() == std::errc::broken_pipe || error.code() == std::errc::connection_reset ? void() : throw;
+  }
+}
+
 void WorkerProcess::send(WorkerCommand order) {
   if (order.kind == WorkerCommand::Kind::kCheckpoint) {
-    spool_.lend(order);
+    spool_->lend(order);
   }
   try {
     write_frame(socket_, encode(order));
@@ -68,29 +82,34 @@ void WorkerProcess::listen(const std::function<void(EngineEvent)>& on_event) {
     try {
       event = decode<EngineEvent>(read_frame(socket_));
     } catch (const std::exception&) {
-      if (killed_) {
+      const std::optional<Broken> death = killed_ ? std::nullopt : cause_of_death();
+      if (!death) {
+        has_retired_ = true;
         return;
       }
-      event = cause_of_death();
+      event = *death;
     }
     if (auto* written = std::get_if<CheckpointWritten>(&event)) {
-      spool_.write(std::move(*written), on_event);
+      spool_->write(std::move(*written), on_event);
       continue;
     }
     over = std::holds_alternative<Finished>(event) || std::holds_alternative<Broken>(event);
     listening_ = false;
     if (std::holds_alternative<Finished>(event)) {
-      spool_.await_writing();
+      spool_->await_writing();
     }
     on_event(std::move(event));
     listening_ = !over;
   }
 }
 
-Broken WorkerProcess::cause_of_death() const {
+std::optional<Broken> WorkerProcess::cause_of_death() const {
   siginfo_t death{};
   // It is left unreaped, so that its number stays ours to kill.
   waitid(P_PID, pid_, &death, WEXITED | WNOWAIT);
+  if (is_retiring_ && death.si_code == CLD_EXITED && death.si_status == 0) {
+    return std::nullopt;
+  }
   std::string said = read_file(fmt::format("/proc/self/fd/{}", last_words_.get()));
   said.erase(said.find_last_not_of('\n') + 1);
   // Real-time signals have no names.
@@ -103,10 +122,10 @@ Broken WorkerProcess::cause_of_death() const {
   const Broken::Cause cause = exited_for(WorkerExit::kGuestsFillDisk)            ? kGuestsFillDisk
                               : exited_for(WorkerExit::kOtherVersionOfHostsFile) ? kOtherVersionOfHostsFile
                                                                                  : kWorkerDied;
-  return {cause, fmt::format("worker {} {}{}{}", worker_,
-                             death.si_code == CLD_EXITED ? fmt::format("exited with status {}", death.si_status)
-                                                         : "was killed by " + signal,
-                             said.empty() ? "" : ": ", said)};
+  return Broken{cause, fmt::format("worker {} {}{}{}", worker(),
+                                   death.si_code == CLD_EXITED ? fmt::format("exited with status {}", death.si_status)
+                                                               : "was killed by " + signal,
+                                   said.empty() ? "" : ": ", said)};
 }
 
 }  // namespace simclock::engine

@@ -17,9 +17,13 @@ namespace simclock::engine {
 // The agent's handle on one worker. The worker dies with it, or with the thread that made it.
 class WorkerProcess {
  public:
-  WorkerProcess(const std::string& program, WorkerId worker, const FileDescriptor& job,
-                const Exchange::Descriptors& exchange, Spool& spool, const std::function<void(EngineEvent)>& on_event);
+  // It waits to be posted. `writer` is as in a Posting.
+  WorkerProcess(const std::string& program, WorkerId worker, uint32_t writer, const FileDescriptor& world,
+                std::unique_ptr<Spool> spool, const std::function<void(EngineEvent)>& on_event);
   ~WorkerProcess();
+
+  // At first, and after each order of the kind kLeavePlan.
+  void post(std::optional<WorkerId> worker, const FileDescriptor& job, const Exchange::Descriptors& exchange);
 
   // The `spool_bytes` of a checkpoint are the most that its spool may take from now on.
   void send(WorkerCommand order);
@@ -27,6 +31,10 @@ class WorkerProcess {
   void kill();
 
   [[nodiscard]] WorkerId worker() const { return worker_; }
+  [[nodiscard]] uint32_t writer() const { return writer_; }
+  [[nodiscard]] Spool& spool() const { return *spool_; }
+  // After a posting without a worker.
+  [[nodiscard]] bool has_retired() const { return has_retired_; }
   [[nodiscard]] pid_t pid() const { return pid_; }
   [[nodiscard]] Task task() const { return std::min(task_->cell().load(), Task::kKeepingStep); }
   // If not, it has ended, or may be waiting for its last event to be taken.
@@ -34,15 +42,19 @@ class WorkerProcess {
 
  private:
   void listen(const std::function<void(EngineEvent)>& on_event);
-  [[nodiscard]] Broken cause_of_death() const;
+  // Nothing if it has retired.
+  [[nodiscard]] std::optional<Broken> cause_of_death() const;
 
-  WorkerId worker_;
-  Spool& spool_;
+  std::atomic<WorkerId> worker_;
+  uint32_t writer_;
+  std::unique_ptr<Spool> spool_;
   FileDescriptor socket_;
   FileDescriptor last_words_;  // Its standard error.
   std::unique_ptr<SharedTask> task_;
   pid_t pid_ = 0;
   std::atomic<bool> killed_{false};
+  std::atomic<bool> is_retiring_{false};
+  std::atomic<bool> has_retired_{false};
   std::atomic<bool> listening_{true};
   std::thread listener_;
 };

@@ -3,26 +3,28 @@
 #include "engine/images/chunk_hash.h"
 
 #include <immintrin.h>
+#include <sys/random.h>
 
-#include "base/hash.h"
+#include <cstdlib>
 
 namespace simclock::engine {
 namespace {
 
-constexpr size_t kShortestSharedChunk = 512;
+struct LineKey {
+  LineKey() {
+    if (getrandom(&parts, sizeof parts, 0) != sizeof parts) {
+      std::abort();
+    }
+  }
 
-// Not XXH3's own, to whose neighbours it would be blind, and which a guest that uses XXH3 has in memory.
-template <uint64_t kNumber>
-__m256i key() {
-  return _mm256_set_epi64x(mix64(4 * kNumber + 1), mix64(4 * kNumber + 2), mix64(4 * kNumber + 3),
-                           mix64(4 * kNumber + 4));
-}
+  __m256i parts[5];  // NOLINT(modernize-avoid-c-arrays): a template would drop the type's attributes.
+};
 
 // The step by which XXH3 takes in a long input. The one that it has for a line's length cannot use vectors.
 template <uint64_t kQuarter>
-__m256i mix_quarter(const uint8_t* line) {
+__m256i mix_quarter(const uint8_t* line, const LineKey& key) {
   const __m256i words = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(line) + kQuarter);
-  const __m256i keyed = words ^ key<kQuarter>();
+  const __m256i keyed = words ^ key.parts[kQuarter];
   return _mm256_add_epi64(_mm256_mul_epu32(keyed, _mm256_srli_epi64(keyed, 32)),
                           _mm256_shuffle_epi32(words, _MM_SHUFFLE(1, 0, 3, 2)));
 }
@@ -34,17 +36,14 @@ uint64_t fold_product(uint64_t one, uint64_t other) {
 
 }  // namespace
 
-[[gnu::flatten]] ChunkHash ChunkHash::of(ByteView chunk, GuestId guest) {
-  const XXH128_hash_t hash = XXH3_128bits(chunk.data(), chunk.size());
-  return {hash.low64 ^ (chunk.size() < kShortestSharedChunk ? mix64(guest) : 0), hash.high64};
-}
-
 [[gnu::flatten]] LineHashes hash_lines(const uint8_t* page) {
   static_assert(kLineBytes == 4 * sizeof(__m256i));
+  static const LineKey key;
   LineHashes hashes;
   for (uint64_t& hash : hashes) {
-    const __m256i sums = key<4>() ^ _mm256_add_epi64(_mm256_add_epi64(mix_quarter<0>(page), mix_quarter<1>(page)),
-                                                     _mm256_add_epi64(mix_quarter<2>(page), mix_quarter<3>(page)));
+    const __m256i sums =
+        key.parts[4] ^ _mm256_add_epi64(_mm256_add_epi64(mix_quarter<0>(page, key), mix_quarter<1>(page, key)),
+                                        _mm256_add_epi64(mix_quarter<2>(page, key), mix_quarter<3>(page, key)));
     hash = fold_product(sums[0], sums[1]) + fold_product(sums[2], sums[3]);
     page += kLineBytes;
   }

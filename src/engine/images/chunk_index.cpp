@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/hash.h"
+#include "blocks/store.h"
+
 namespace simclock::engine {
 namespace {
 
@@ -22,6 +25,12 @@ constexpr int kHighChurn = 16;
 constexpr int kMostChurn = 80;
 
 }  // namespace
+
+ChunkHash ChunkHash::of(ByteView chunk, GuestId guest) {
+  constexpr size_t kShortestSharedChunk = 512;
+  const blocks::Name name = blocks::host_store().key().name_of(chunk);
+  return {name.low ^ (chunk.size() < kShortestSharedChunk ? mix64(guest) : 0), name.high};
+}
 
 void extend(std::vector<ChunkSpan>& spans, const ChunkSpan& span) {
   if (!spans.empty() && spans.back().pack == span.pack && spans.back().first + spans.back().count == span.first) {
@@ -44,7 +53,7 @@ ChunkIndex::Pack* ChunkIndex::find(PackId pack) {
   return recent;
 }
 
-void ChunkIndex::add_pack(PackId pack, Instant made_at) { packs_[pack] = {pack, made_at}; }
+void ChunkIndex::add_pack(PackId pack, Instant made_at) { packs_.try_emplace(pack, Pack{pack, made_at}); }
 
 void ChunkIndex::set_size(PackId pack, uint64_t stored_bytes, uint64_t plain_bytes) {
   packs_.at(pack).stored_bytes = stored_bytes;
@@ -181,8 +190,8 @@ uint64_t ChunkIndex::full_pack_bytes(uint64_t new_bytes) const {
   return std::clamp((old_bytes_ + new_bytes) / kPacksForAState, kLeastFullPackBytes, kMostFullPackBytes);
 }
 
-int64_t ChunkIndex::room_for_patches() const {
-  double room = 0;
+int64_t ChunkIndex::room_for_patches(uint64_t borrowed_bytes) const {
+  double room = (kMostStoredForEachByteUsed - 1) * borrowed_bytes;
   for (const auto& [id, pack] : packs_) {
     room -= pack.holds_patches ? 0 : pack.excess();
   }

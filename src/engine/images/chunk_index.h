@@ -18,6 +18,10 @@ struct ChunkSpan {
   PackId pack = 0;
   uint32_t first = 0;
   uint32_t count = 0;
+
+  // No pack has so low an id. These are pages that begin so many bytes into blocks of the host's store, and `first` is
+  // the blocks::Place of the first.
+  [[nodiscard]] bool is_borrowed() const { return pack < kLongestChunk; }
   SIMCLOCK_FIELDS(pack, first, count)
 };
 
@@ -33,7 +37,8 @@ class ChunkIndex {
     bool is_leaving = false;  // Its pack is being emptied, so the chunk must be written again.
   };
 
-  // `made_at` is the instant of the checkpoint that wrote it, or of one that is committed and needs it.
+  // `made_at` is the instant of the checkpoint that wrote it, or of one that is committed and needs it. A pack that it
+  // knows stays as it is: a guest that arrives may share one with those that are here.
   void add_pack(PackId pack, Instant made_at);
   void set_size(PackId pack, uint64_t stored_bytes, uint64_t plain_bytes);
   // The chunk is in use. A patch has no hash, since nothing else could use it.
@@ -55,9 +60,11 @@ class ChunkIndex {
   // checkpoint is to empty.
   void end_checkpoint();
   // Patches take room beside their bases. This many bytes of them keep the last checkpoint's packs within bounds.
-  [[nodiscard]] int64_t room_for_patches() const;
+  [[nodiscard]] int64_t room_for_patches(uint64_t borrowed_bytes) const;
   // The size at which a pack ends, once this checkpoint has stored so much.
   [[nodiscard]] uint64_t full_pack_bytes(uint64_t new_bytes) const;
+  // Of the packs that this checkpoint builds on.
+  [[nodiscard]] uint64_t old_bytes() const { return old_bytes_; }
 
  private:
   struct Chunk {

@@ -3,6 +3,8 @@
 #include <numeric>
 #include <stdexcept>
 
+#include "base/hash.h"
+
 namespace simclock::engine {
 namespace {
 
@@ -10,9 +12,26 @@ namespace {
 constexpr size_t kFramesKept = 256;
 constexpr size_t kFramesKeptForAPack = 2;
 
+constexpr size_t kPagesBorrowedAtOnce = 64;
+constexpr const char* kCutShort = "a guest's checkpoint is cut short";
+
+// For one read, since a guest's new process would inherit them.
+class FewOpenPacks final : public blocks::OpenPacks {
+ public:
+  int find(uint64_t serial) override { return open_.contains(serial) ? open_[serial].get() : -1; }
+  void keep(uint64_t serial, int descriptor) override {
+    constexpr size_t kMostOpen = 16;
+    open_.size() == kMostOpen ? open_.clear() : void();
+    open_[serial] = FileDescriptor(descriptor);
+  }
+
+ private:
+  std::map<uint64_t, FileDescriptor> open_;
+};
+
 ChunkSpan take_first(std::span<ChunkSpan>& spans) {
   if (spans.empty()) {
-    throw std::runtime_error("a guest's checkpoint is cut short");
+    throw std::runtime_error(kCutShort);
   }
   ChunkSpan& rest = spans.front();
   const ChunkSpan first{rest.pack, rest.first, 1};
@@ -53,7 +72,10 @@ void ImageReader::begin(Recipe recipe) {
   chunks_ = recipe_.chunks;
   patched_ = recipe_.patched;
   patches_ = recipe_.patches;
+  second_blocks_ = recipe_.second_blocks;
   chunks_read_ = 0;
+  loans_.clear();
+  loans_used_ = 0;
   unread_ = {};
 }
 
@@ -82,29 +104,73 @@ const std::string& ImageReader::path_of(PackId pack) const {
   return paths_.at(pack);
 }
 
-ByteView ImageReader::next_chunk() {
-  const ChunkSpan place = take_first(chunks_);
-  const ByteView chunk = chunk_at(place);
-  memory_.chunks.add_chunk(place.pack, place.first, ChunkHash::of(chunk, guest_), chunk.size());
-  const uint32_t number = chunks_read_++;
-  if (patched_.empty() || patched_.front() != number) {
-    return chunk;
+void ImageReader::read_borrowed() {
+  std::vector<uint32_t> shifts;
+  std::vector<blocks::Place> places;
+  for (const ChunkSpan& span : chunks_) {
+    for (uint32_t page = 0; span.is_borrowed() && page < span.count && shifts.size() < kPagesBorrowedAtOnce; ++page) {
+      shifts.push_back(span.pack);
+      places.push_back(span.first + page);
+      if (span.pack != 0) {
+        places.push_back(second_blocks_.empty() ? throw std::runtime_error(kCutShort) : second_blocks_.front());
+        second_blocks_ = second_blocks_.subspan(1);
+      }
+    }
+    if (!span.is_borrowed() || shifts.size() == kPagesBorrowedAtOnce) {
+      break;
+    }
   }
-  patched_ = patched_.subspan(1);
-  return patch(place, chunk);
+  std::vector<blocks::BlockId> blocks(places.size());
+  adoption_.value().adopt(places, blocks);
+  Bytes bytes(blocks.size() * kLongestChunk);
+  FewOpenPacks open;
+  blocks::host_store().read(blocks, bytes, open);
+  borrowed_.clear();
+  loans_.clear();
+  loans_used_ = 0;
+  for (size_t block = 0; const uint32_t shift : shifts) {
+    append(borrowed_, ByteView(bytes).subspan(block * kLongestChunk + shift, kLongestChunk));
+    loans_.push_back({blocks::HeldBlock(blocks[block++])});
+    loans_.back()[1] = blocks::HeldBlock(shift != 0 ? blocks[block++] : blocks::kZeros);
+  }
 }
 
-ByteView ImageReader::patch(const ChunkSpan& place, ByteView base) {
+ByteView ImageReader::next_chunk() {
+  if (!chunks_.empty() && chunks_.front().is_borrowed() && loans_used_ == loans_.size()) {
+    read_borrowed();
+  }
+  StoredPage page{.parts = {take_first(chunks_)}};
+  const ChunkSpan& place = page.parts[0];
+  ByteView chunk;
+  if (place.is_borrowed()) {
+    chunk = ByteView(borrowed_).subspan(loans_used_ * kLongestChunk, kLongestChunk);
+    page.blocks = std::move(loans_[loans_used_++]);
+    memory_.borrowed_bytes += kLongestChunk;
+  } else {
+    chunk = chunk_at(place);
+    memory_.chunks.add_chunk(place.pack, place.first, ChunkHash::of(chunk, guest_), chunk.size());
+  }
+  if (const uint32_t number = chunks_read_++; !patched_.empty() && patched_.front() == number) {
+    patched_ = patched_.subspan(1);
+    return patch(std::move(page), chunk);
+  }
+  for (blocks::HeldBlock& block : page.blocks) {
+    block ? memory_.restored_blocks.push_back(std::move(block)) : void();
+  }
+  return chunk;
+}
+
+ByteView ImageReader::patch(StoredPage page, ByteView base) {
   copy_bytes(base, page_.data());
-  StoredPage page{.parts = {place, take_first(patches_)},
-                  .base_lines = std::make_unique<LineHashes>(hash_lines(page_.data())),
-                  .checkpoints_unchanged = 0};
+  page.parts[1] = take_first(patches_);
+  page.base_lines = std::make_unique<LineHashes>(hash_lines(page_.data()));
+  page.checkpoints_unchanged = 0;
   const ByteView patch = chunk_at(page.parts[1]);
   memory_.chunks.add_chunk(page.parts[1].pack, page.parts[1].first, std::nullopt, patch.size());
   const PatchHeader header = apply_patch(patch, page_);
   page.position = header.position;
   page.hash = ChunkHash::of(page_, guest_);
-  if (page.hash.low != header.check) {
+  if (long_hash64(page_) != header.check) {
     throw std::runtime_error("a guest's checkpoint has a patch that does not fit its page");
   }
   memory_.pages[guest_].push_back(std::move(page));

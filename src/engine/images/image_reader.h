@@ -34,7 +34,9 @@ class ImageReader final : public ByteSource, public BlockSource {
   void begin(Recipe recipe);
   // Each result is good until the next call.
   ByteView next_chunk();
-  ByteView patch(const ChunkSpan& place, ByteView base);
+  ByteView patch(StoredPage page, ByteView base);
+  // The next chunks that are borrowed, as many as are worth reading together.
+  void read_borrowed();
   ByteView chunk_at(const ChunkSpan& place);
   const PackReader& open(PackId pack);
   const Frame& frame(PackId pack, uint32_t number);
@@ -45,14 +47,19 @@ class ImageReader final : public ByteSource, public BlockSource {
   std::map<PackId, PackReader> packs_;
   std::list<Frame> frames_;  // The last to be used comes first.
   std::map<std::pair<PackId, uint32_t>, std::list<Frame>::iterator> frames_by_place_;
-  std::optional<blocks::Adoption> adoption_;  // From the first file on.
+  std::optional<blocks::Adoption> adoption_;  // From the first block on.
   GuestId guest_ = 0;
   Recipe recipe_;
   // What is left of it.
   std::span<ChunkSpan> chunks_;
   std::span<const uint32_t> patched_;
   std::span<ChunkSpan> patches_;
+  std::span<const blocks::Place> second_blocks_;
   uint32_t chunks_read_ = 0;
+  // Borrowed pages that have been read ahead, and the blocks of each.
+  Bytes borrowed_;
+  std::vector<std::array<blocks::HeldBlock, 2>> loans_;
+  size_t loans_used_ = 0;
   std::array<uint8_t, kLongestChunk> page_{};
   ByteView unread_;
 };

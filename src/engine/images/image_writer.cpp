@@ -34,7 +34,7 @@ ImageWriter::ImageWriter(ImageMemory& memory, std::filesystem::path folder, Chec
     }
     memory_.chunks.end_checkpoint();
   }
-  room_for_patches_ = memory_.chunks.room_for_patches();
+  room_for_patches_ = memory_.chunks.room_for_patches(memory_.borrowed_bytes);
   memory_.chunks.begin_checkpoint(committed);
 }
 
@@ -43,6 +43,7 @@ StoredImage ImageWriter::add(GuestId guest, const std::function<void(ByteSink&)>
   image_ = {.guest = guest, .old_pages = std::exchange(memory_.pages[guest], {})};
   save(*this);
   memory_.pages[guest] = std::move(image_.pages);
+  place_borrowed_pages();
   for (const auto& [number, id] : listing_ ? listing_->take_packs() : blocks::PackIds{}) {
     image_.recipe.block_packs.push_back({number, id});
   }
@@ -55,13 +56,32 @@ StoredImage ImageWriter::add(GuestId guest, const std::function<void(ByteSink&)>
   StoredImage image{.recipe = std::move(image_.recipe.chunks), .memory_bytes = memory_bytes};
   for (const std::vector<ChunkSpan>* spans : {&recipe.chunks, &recipe.patches, &std::as_const(image.recipe)}) {
     for (const ChunkSpan& span : *spans) {
-      image.packs.insert(span.pack);
+      if (!span.is_borrowed()) {
+        image.packs.insert(span.pack);
+      }
     }
   }
   for (const BlockPack& pack : recipe.block_packs) {
     image.packs.insert(pack.id);
   }
   return image;
+}
+
+// Asking where a block is seals its pack, so the recipe has their references until all are in.
+void ImageWriter::place_borrowed_pages() {
+  Recipe& recipe = image_.recipe;
+  if (std::ranges::none_of(recipe.chunks, &ChunkSpan::is_borrowed)) {
+    return;
+  }
+  for (const ChunkSpan& span : std::exchange(recipe.chunks, {})) {
+    span.is_borrowed() ? void() : extend(recipe.chunks, span);
+    for (uint32_t page = 0; span.is_borrowed() && page < span.count; ++page) {
+      extend(recipe.chunks, {span.pack, listing().place_of(span.first + page), 1});
+    }
+  }
+  for (uint32_t& block : recipe.second_blocks) {
+    block = listing().place_of(block);
+  }
 }
 
 template <class Step>
@@ -88,6 +108,13 @@ void ImageWriter::list(StoredPage&& page) {
     image_.recipe.patched.push_back(image_.chunks);
     extend(image_.recipe.patches, page.parts[1]);
   }
+  if (page.blocks[0]) {
+    page.parts[0].first = page.blocks[0].get();
+    borrowed_bytes_ += kLongestChunk;
+  }
+  if (page.blocks[1]) {
+    image_.recipe.second_blocks.push_back(page.blocks[1].get());
+  }
   list(page.parts[0]);
   image_.pages.push_back(std::move(page));
 }
@@ -111,6 +138,7 @@ void ImageWriter::hash_ahead(ByteView pages, std::span<ChunkHash> hashes) {
 
 void ImageWriter::write_pages(Origin origin, ByteView pages) {
   std::array<ChunkHash, kPagesHashedAtOnce> hashes;
+  borrower_.begin(pages);
   for_each_chunk(pages, [&](ByteView contents) {
     const size_t offset = contents.data() - pages.data();
     const size_t number = offset / kLongestChunk % hashes.size();
@@ -198,9 +226,9 @@ void ImageWriter::store_page(StoredPage& page, const ChunkHash& hash, ByteView c
         page.fewest_lines == kLinesInAPage ? kCheckpointsPatchable : std::max(page.whole_changes_expected - 1, 0);
     page = {.position = page.position,
             .hash = hash,
-            .parts = {find_or_store(hash, contents)},
             .checkpoints_unchanged = page.checkpoints_unchanged,
             .whole_changes_expected = whole_changes_expected};
+    store_whole(page, contents);
   }
   if (!is_worth_patching(page)) {
     page.base_lines.reset();
@@ -219,11 +247,11 @@ bool ImageWriter::store_as_patch(StoredPage& page, ByteView contents) {
   page.fewest_lines = std::min<int>(page.fewest_lines, count);
   page.lines_repeated += count - page.fewest_lines;
   if (count == 0 || count == kLinesInAPage || page.lines_repeated > kLinesInAPage ||
-      !memory_.chunks.use(std::span(page.parts).first(1))) {
+      (!page.blocks[0] && !memory_.chunks.use(std::span(page.parts).first(1)))) {
     return false;
   }
   std::array<uint8_t, kLongestChunk> room;
-  const ByteView patch = make_patch({page.position, page.hash.low, lines}, contents.data(), room);
+  const ByteView patch = make_patch({page.position, long_hash64(contents), lines}, contents.data(), room);
   room_for_patches_ -= std::ssize(patch);
   page.parts[1] = packs_.add(NewPacks::Kind::kPatches, std::nullopt, patch);
   return true;
@@ -252,7 +280,7 @@ void ImageWriter::write_blocks(std::span<const uint32_t> blocks, bool is_memory)
   if (failure_) {
     return;
   }
-  blocks::Listing& listing = listing_ ? *listing_ : listing_.emplace(blocks::host_store());
+  blocks::Listing& listing = this->listing();
   std::array<blocks::Place, kLongestChunk / sizeof(blocks::Place)> places;
   ensure(blocks.size() <= places.size(), "a part of a file's list is longer than a chunk");
   std::ranges::transform(blocks, places.begin(), [&](blocks::BlockId block) { return listing.place_of(block); });
@@ -269,6 +297,19 @@ bool ImageWriter::has_room_for(uint64_t bytes) {
   return !failure_;
 }
 
+void ImageWriter::store_whole(StoredPage& page, ByteView contents) {
+  ++lookups_;
+  const auto found = memory_.chunks.use(page.hash);
+  if (found && !found->is_leaving) {
+    page.parts[0] = found->place;
+  } else if (auto loan = borrower_.borrow(contents.data(), page.hash)) {
+    page.parts[0] = {.pack = loan->shift, .count = 1};
+    page.blocks = std::move(loan->blocks);
+  } else {
+    page.parts[0] = packs_.add(found ? NewPacks::Kind::kLasting : NewPacks::Kind::kChanged, page.hash, contents);
+  }
+}
+
 ChunkSpan ImageWriter::find_or_store(const ChunkHash& hash, ByteView chunk) {
   ++lookups_;
   const auto found = memory_.chunks.use(hash);
@@ -282,6 +323,8 @@ std::vector<WrittenPack> ImageWriter::finish() {
   std::vector<WrittenPack> written = packs_.finish();
   memory_.unmeasured_packs = packs_.plain_bytes_by_file();
   memory_.named = std::move(named_);
+  memory_.restored_blocks = std::vector<blocks::HeldBlock>();
+  memory_.borrowed_bytes = borrowed_bytes_;
   return written;
 }
 

@@ -2,7 +2,7 @@
 
 // A guest's image is what it writes to be saved. Each write is cut into chunks, and only chunks that no earlier image
 // of the worker had are stored, or patches to them. The image's Recipe is stored in the same way. Of its
-// files it has only the places of their blocks, which lie in packs of their own.
+// files it has only the places of their blocks, which lie in packs of their own. So it has of pages that are there too.
 
 #include <filesystem>
 #include <functional>
@@ -13,6 +13,7 @@
 #include "blocks/listing.h"
 #include "engine/images/image_memory.h"
 #include "engine/images/new_packs.h"
+#include "engine/images/page_borrower.h"
 #include "engine/images/recipe.h"
 
 namespace simclock::engine {
@@ -56,6 +57,7 @@ class ImageWriter final : public ByteSink, public BlockSink {
   void write_named(uint64_t name, const std::function<void()>& write_them) override;
   void write_blocks(std::span<const uint32_t> blocks, bool is_memory) override;
   bool has_room_for(uint64_t bytes) override;
+  void place_borrowed_pages();
   template <class Step>
   void for_each_chunk(ByteView bytes, Step step);
   void hash_ahead(ByteView pages, std::span<ChunkHash> hashes);
@@ -67,12 +69,16 @@ class ImageWriter final : public ByteSink, public BlockSink {
   [[nodiscard]] bool is_worth_patching(const StoredPage& page) const;
   void store_page(StoredPage& page, const ChunkHash& hash, ByteView contents);
   bool store_as_patch(StoredPage& page, ByteView contents);
+  void store_whole(StoredPage& page, ByteView contents);
   ChunkSpan find_or_store(const ChunkHash& hash, ByteView chunk);
+  blocks::Listing& listing() { return listing_ ? *listing_ : listing_.emplace(blocks::host_store()); }
 
   ImageMemory& memory_;
   decltype(ImageMemory::named) named_;
   NewPacks packs_;
-  std::optional<blocks::Listing> listing_;  // From the first file on.
+  PageBorrower borrower_{packs_};
+  std::optional<blocks::Listing> listing_;  // From the first block on.
+  uint64_t borrowed_bytes_ = 0;
   size_t lookups_ = 0;
   int64_t room_for_patches_ = 0;
   std::exception_ptr failure_;  // A guest that is to go on must not be thrown out of saving itself.

@@ -6,6 +6,7 @@
 
 #include "base/disk_reserve.h"
 #include "base/hash.h"
+#include "blocks/store.h"
 
 namespace simclock::engine {
 namespace {
@@ -28,15 +29,24 @@ NewPacks::NewPacks(ChunkIndex& index, AgentsHelp help, std::filesystem::path fol
                    uint32_t worker, Instant at)
     : index_(index), help_(std::move(help)), folder_(std::move(folder)), disk_(disk), worker_(worker), at_(at) {}
 
+// A disk may come to hold its host's state eight times: it and its partner's, each in two checkpoints, and all that
+// again for a second local host. It should be no more than half full then.
+bool NewPacks::is_disk_precious() const {
+  constexpr uint64_t kFreeBytesForEachStored = 16;
+  const uint64_t on_this_host = (index_.old_bytes() + closed_bytes_) * blocks::host_store().writers();
+  return on_this_host > free_bytes() / kFreeBytesForEachStored;
+}
+
 NewPacks::Pack& NewPacks::begin_pack(bool is_spooled) {
   // The folder's name has the epoch and the instant.
-  const PackId id = hash64(as_view(folder_.filename().native()), uint64_t{worker_} << 32 | packs_.size());
+  const PackId id =
+      hash64(as_view(folder_.filename().native()), uint64_t{worker_} << 32 | packs_.size()) | kLongestChunk;
   index_.add_pack(id, at_);
   Pack& pack = packs_.emplace_back(Pack{.id = id, .is_own = !is_spooled});
   if (is_spooled) {
-    pack.spooled = SpooledPack{pack_name(id)};
+    pack.spooled = SpooledPack{pack_name(id), is_disk_precious()};
   } else {
-    pack.writer.emplace(folder_ / pack_name(id), disk_);
+    pack.writer.emplace(folder_ / pack_name(id), disk_, is_disk_precious());
   }
   return pack;
 }
@@ -100,6 +110,8 @@ ChunkSpan NewPacks::add(Kind kind, const std::optional<ChunkHash>& hash, ByteVie
 }
 
 void NewPacks::demand_room(uint64_t bytes) const { disk_.demand(folder_, bytes); }
+
+uint64_t NewPacks::free_bytes() const { return disk_space(folder_).free_bytes; }
 
 void NewPacks::close(Pack*& pack) {
   closed_bytes_ += pack != nullptr ? pack->stored_bytes() : 0;

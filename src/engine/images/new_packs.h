@@ -31,6 +31,7 @@ class NewPacks {
   ChunkSpan add(Kind kind, const std::optional<ChunkHash>& hash, ByteView chunk);
   // For what the checkpoint takes beside these packs.
   void demand_room(uint64_t bytes) const;
+  [[nodiscard]] uint64_t free_bytes() const;
 
   // Returns those that it has written itself.
   std::vector<WrittenPack> finish();
@@ -58,6 +59,7 @@ class NewPacks {
     [[nodiscard]] uint64_t stored_bytes() const { return writer ? writer->stored_bytes() : plain_bytes; }
   };
 
+  [[nodiscard]] bool is_disk_precious() const;
   Pack& begin_pack(bool is_spooled);
   ChunkSpan enter(Pack*& pack, Kind kind, const std::optional<ChunkHash>& hash, size_t length);
   [[nodiscard]] uint64_t spool_bytes() const { return written_.empty() ? help_.first_bytes : help_.most_bytes; }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <lz4.h>
+#include <zstd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -10,6 +11,7 @@
 
 #include "base/compression.h"
 #include "base/disk_reserve.h"
+#include "base/hash.h"
 #include "base/serialize.h"
 
 namespace simclock::engine {
@@ -22,7 +24,7 @@ constexpr size_t kBytesInOneWrite = 256 << 10;
 // A frame that shrinks by less than a 16th is not worth unpacking.
 constexpr int kLeastGain = 16;
 
-uint64_t checksum_of(ByteView bytes) { return ChunkHash::of(bytes, 0).high; }
+uint64_t checksum_of(ByteView bytes) { return long_hash64(bytes); }
 
 struct Trailer {
   uint64_t table_bytes = 0;
@@ -41,7 +43,8 @@ std::optional<PackId> pack_at(const std::filesystem::path& file) {
   return is_pack ? std::optional(pack) : std::nullopt;
 }
 
-PackWriter::PackWriter(const std::filesystem::path& file, CheckpointRoom& disk) : path_(file), disk_(disk) {
+PackWriter::PackWriter(const std::filesystem::path& file, CheckpointRoom& disk, bool saves_room)
+    : path_(file), disk_(disk), thorough_(saves_room ? ZSTD_createCCtx() : nullptr, ZSTD_freeCCtx) {
   FileDescriptor::open(file, O_WRONLY | O_CREAT | O_TRUNC);
 }
 
@@ -53,11 +56,18 @@ void PackWriter::add(ByteView chunk) {
   table_.chunk_lengths.push_back(chunk.size());
 }
 
+size_t PackWriter::shrink(std::string_view plain, std::span<char> room) const {
+  if (!thorough_) {
+    return LZ4_compress_default(plain.data(), room.data(), std::ssize(plain), std::ssize(room));
+  }
+  const size_t size = ZSTD_compressCCtx(thorough_.get(), room.data(), room.size(), plain.data(), plain.size(), 1);
+  return ZSTD_isError(size) != 0 ? 0 : size;
+}
+
 void PackWriter::end_frame() {
   if (const std::string_view plain = as_text(unwritten_).substr(open_from_); !plain.empty()) {
     std::array<char, kFrameBytes> shrunk;
-    const int length = static_cast<int>(plain.size());
-    if (const int size = LZ4_compress_default(plain.data(), shrunk.data(), length, length - length / kLeastGain - 1)) {
+    if (const size_t size = shrink(plain, std::span(shrunk).first(plain.size() - plain.size() / kLeastGain - 1))) {
       unwritten_.resize(open_from_);
       append(unwritten_, bytes_of(shrunk).first(size));
     }
@@ -137,7 +147,10 @@ std::string PackReader::read_frame(uint32_t frame) const {
     return stored;
   }
   std::string plain(plain_bytes, '\0');
-  if (LZ4_decompress_safe(stored.data(), plain.data(), stored.size(), plain.size()) != std::ssize(plain)) {
+  // As LZ4, those first bytes would refer to something before the start.
+  const bool is_zstd = stored.size() >= sizeof(uint32_t) && load<uint32_t>(as_view(stored).data()) == ZSTD_MAGICNUMBER;
+  if (is_zstd ? ZSTD_decompress(plain.data(), plain.size(), stored.data(), stored.size()) != plain.size()
+              : LZ4_decompress_safe(stored.data(), plain.data(), stored.size(), plain.size()) != std::ssize(plain)) {
     throw std::runtime_error(file_.string() + " is damaged");
   }
   return plain;

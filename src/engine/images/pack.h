@@ -2,10 +2,11 @@
 
 // A pack is a file of chunks, numbered from 0, that never changes once it is written. It is a row of frames, each of
 // whole chunks; then a compressed PackTable; then the size and checksum of that, in 8 bytes each. A frame is an LZ4
-// block if that is shorter.
+// block or a zstd frame if that is shorter.
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,6 +15,8 @@
 #include "base/file_descriptor.h"
 #include "base/stream_hash.h"
 #include "engine/images/chunk_hash.h"
+
+struct ZSTD_CCtx_s;
 
 namespace simclock {
 class CheckpointRoom;
@@ -53,7 +56,8 @@ struct WrittenPack {
 // and so does reaching the disk's reserve.
 class PackWriter {
  public:
-  PackWriter(const std::filesystem::path& file, CheckpointRoom& disk);
+  // With `saves_room` it takes about twice as long, and a third less of the disk.
+  PackWriter(const std::filesystem::path& file, CheckpointRoom& disk, bool saves_room = false);
 
   void add(ByteView chunk);
   // The file is then whole, but not synced.
@@ -62,11 +66,14 @@ class PackWriter {
   [[nodiscard]] uint64_t stored_bytes() const { return stored_bytes_; }
 
  private:
+  // Returns 0 if they do not fit.
+  [[nodiscard]] size_t shrink(std::string_view plain, std::span<char> room) const;
   void end_frame();
   void flush(ByteView bytes);
 
   std::filesystem::path path_;
   CheckpointRoom& disk_;
+  std::shared_ptr<ZSTD_CCtx_s> thorough_;
   PackTable table_;
   uint32_t first_open_chunk_ = 0;
   Bytes unwritten_;

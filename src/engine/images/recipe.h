@@ -1,5 +1,6 @@
 #pragma once
 
+#include "blocks/block.h"
 #include "engine/images/chunk_index.h"
 
 namespace simclock::engine {
@@ -16,10 +17,12 @@ struct Recipe {
   std::vector<uint32_t> patched;  // Which of those, counted from 0.
   std::vector<ChunkSpan> patches;
   std::vector<BlockPack> block_packs;
+  std::vector<blocks::Place> second_blocks;  // For each borrowed page that ends in another block than it begins in.
 
   // Each list apart, so that one which has not changed is cut into the same chunks as before.
   void write_to(ByteSink& sink) const {
-    sink.write(bytes_of(std::array{chunks.size(), patched.size(), patches.size(), block_packs.size()}));
+    sink.write(
+        bytes_of(std::array{chunks.size(), patched.size(), patches.size(), block_packs.size(), second_blocks.size()}));
     const auto write = [&](const auto& list) {
       sink.write({reinterpret_cast<const uint8_t*>(list.data()), std::span(list).size_bytes()});
     };
@@ -27,10 +30,11 @@ struct Recipe {
     write(patched);
     write(patches);
     write(block_packs);
+    write(second_blocks);
   }
 
   static Recipe read_from(ByteSource& source) {
-    std::array<size_t, 4> sizes{};
+    std::array<size_t, 5> sizes{};
     source.read(mutable_bytes_of(sizes));
     const auto read = [&](auto& list, size_t size) {
       list.resize(size);
@@ -41,6 +45,7 @@ struct Recipe {
     read(recipe.patched, sizes[1]);
     read(recipe.patches, sizes[2]);
     read(recipe.block_packs, sizes[3]);
+    read(recipe.second_blocks, sizes[4]);
     return recipe;
   }
 };

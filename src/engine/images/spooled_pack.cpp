@@ -13,7 +13,7 @@ std::optional<uint32_t> SpoolSlots::next_free(uint32_t slot, uint64_t within) co
 
 std::optional<WrittenPack> SpooledPack::write(const std::filesystem::path& folder, CheckpointRoom& disk,
                                               SpoolSlots spool, const std::stop_token& stop) const {
-  PackWriter pack(folder / name, disk);
+  PackWriter pack(folder / name, disk, saves_room);
   ByteView rest;
   for (auto slot = slots.begin(); const uint16_t length : lengths) {
     if (stop.stop_requested()) {

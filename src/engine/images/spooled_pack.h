@@ -35,9 +35,10 @@ class SpoolSlots {
 
 struct SpooledPack {
   std::string name;
+  bool saves_room = false;
   std::vector<uint32_t> slots;  // Each has as many of the chunks as fit.
   std::vector<uint16_t> lengths;
-  SIMCLOCK_FIELDS(name, slots, lengths)
+  SIMCLOCK_FIELDS(name, saves_room, slots, lengths)
 
   // Nothing if it was stopped. Disk errors throw std::system_error.
   [[nodiscard]] std::optional<WrittenPack> write(const std::filesystem::path& folder, CheckpointRoom& disk,

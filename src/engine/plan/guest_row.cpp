@@ -16,18 +16,6 @@ constexpr int kHalvings = 16;
 
 Row joined(Row left, Row right) { return {left.data(), left.size() + right.size()}; }
 
-std::vector<Row> cut_at_gaps(Row row, Duration least_gap) {
-  std::vector<Row> groups;
-  size_t first = 0;
-  for (size_t next = 1; next <= row.size(); ++next) {
-    if (next == row.size() || row[next].gap_before >= least_gap) {
-      groups.push_back(row.subspan(first, next - first));
-      first = next;
-    }
-  }
-  return groups;
-}
-
 using Slots = std::bitset<guest::kSlotCount>;
 
 Slots slots_of(Row row) {
@@ -90,6 +78,18 @@ cost::Coupling coupling_of(const std::vector<Row>& parts) {
     cuts.push_back(parts[part].front().gap_before);
   }
   return coupling_across(cuts);
+}
+
+std::vector<Row> cut_at_gaps(Row row, Duration least_gap) {
+  std::vector<Row> groups;
+  size_t first = 0;
+  for (size_t next = 1; next <= row.size(); ++next) {
+    if (next == row.size() || row[next].gap_before >= least_gap) {
+      groups.push_back(row.subspan(first, next - first));
+      first = next;
+    }
+  }
+  return groups;
 }
 
 std::vector<std::vector<Row>> groupings(Row row) {

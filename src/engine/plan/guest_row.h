@@ -23,6 +23,8 @@ double load_of(Row row);
 cost::Coupling coupling_across(std::span<const Duration> cuts);
 cost::Coupling coupling_of(const std::vector<Row>& parts);
 
+std::vector<Row> cut_at_gaps(Row row, Duration least_gap);
+
 // Each way of breaking the row at every gap above some width, from the coarsest (the whole row) to single guests.
 std::vector<std::vector<Row>> groupings(Row row);
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "engine/plan/dealing.h"
+#include "engine/plan/reseating.h"
 #include "engine/plan/worker_split.h"
 
 namespace simclock::engine {
@@ -19,6 +20,8 @@ constexpr size_t kMostWaysToDivide = 5;
 constexpr double kAboutAsFull = 1.1;
 // Another shortage costs one recovery, but guests that are parted to spare it may be slow for the rest of the run.
 constexpr double kWorthATightFit = 2;
+// So much slower may a plan be that moves few guests.
+constexpr double kWorthStaying = 1.08;
 constexpr double kUnevenLoad = 1.25;
 
 // By rank, a position among the chosen hosts.
@@ -83,10 +86,89 @@ class GuestPlacer {
     });
     keep_room_for_checkpoints(placements);
     std::ranges::stable_sort(placements, {}, &GuestPlacement::rating);
+    if (auto staying = reseated(placements.front())) {
+      placements.insert(placements.begin(), std::move(*staying));
+    }
     return placements;
   }
 
  private:
+  // A row that is cut afresh shifts every boundary, and each guest that changes worker is restored while the clock
+  // stands still. Workers in one memory are dealt by kind, which this would not keep up.
+  [[nodiscard]] std::optional<GuestPlacement> reseated(const GuestPlacement& afresh) const {
+    if (request_.present.empty() || afresh.shares_memory || free_seats_.empty()) {
+      return std::nullopt;
+    }
+    HostSelection selection{.round_trip = afresh.host_round_trip};
+    std::ranges::transform(afresh.shares, std::back_inserter(selection.hosts), &GuestPlacement::Share::host);
+    Seating present(order_.guests.size(), kNoBerth);
+    for (const SeatedWorker& worker : request_.present) {
+      const auto host = std::ranges::find(selection.hosts, worker.host, &ChosenHost::index);
+      for (const GuestId guest : host == selection.hosts.end() ? std::vector<GuestId>{} : worker.guests) {
+        present[order_.ranks[guest]] = host - selection.hosts.begin();
+      }
+    }
+    std::vector<Berth> berths;
+    std::ranges::for_each(fair_shares(selection.hosts, guests_bytes()),
+                          [&](double share) { berths.push_back({share}); });
+    Seating seating = seat_pinned_guests(selection.hosts);
+    for (network::Rank rank = 0; rank < seating.size(); ++rank) {
+      if (seating[rank] != kFree) {
+        berths[seating[rank]].load += workload_.of_guest(order_.guests[rank]);
+      }
+    }
+    const std::vector<Row> groups = cut_at_gaps(free_seats_, afresh.host_gap);
+    for (size_t group = 0; const uint32_t host : reseat(groups, present, berths)) {
+      std::ranges::for_each(groups[group++], [&](const Seat& seat) { seating[seat.rank] = host; });
+    }
+    GuestPlacement staying = weighed(finish(selection, seating, scenario_.window));
+    const auto fits = [&](double GuestPlacement::*fill) {
+      return staying.*fill <= std::max(afresh.*fill, kComfortableFill);
+    };
+    if (staying.shares.size() != afresh.shares.size() || staying.rating() > afresh.rating() * kWorthStaying ||
+        !fits(&GuestPlacement::fill) || !fits(&GuestPlacement::checkpoint_fill)) {
+      return std::nullopt;
+    }
+    for (size_t host = 0; const std::vector<Seat>& row : rows_of(seating, selection.hosts.size())) {
+      const GuestPlacement::Share& share = staying.shares[host++];
+      reseat_workers(row, std::span(staying.workers).first(share.end_worker).subspan(share.first_worker));
+    }
+    staying.is_reseated = true;
+    return staying;
+  }
+
+  // `workers` have one host's `row` between them. They keep it as it is if they would else be less even.
+  void reseat_workers(Row row, std::span<WorkerSummary> workers) const {
+    std::vector<const SeatedWorker*> earlier;
+    for (const SeatedWorker& worker : request_.present) {
+      worker.host == workers.front().host ? earlier.push_back(&worker) : void();
+    }
+    std::ranges::stable_sort(earlier, std::greater{}, [](const SeatedWorker* worker) { return worker->guests.size(); });
+    Seating present(order_.guests.size(), kNoBerth);
+    for (uint32_t berth = 0; berth < std::min(earlier.size(), workers.size()); ++berth) {
+      std::ranges::for_each(earlier[berth]->guests, [&](GuestId guest) { present[order_.ranks[guest]] = berth; });
+    }
+    std::vector<Row> parts;
+    for (Row rest = row; const WorkerSummary& worker : workers) {
+      parts.push_back(rest.first(worker.guests.size()));
+      rest = rest.subspan(worker.guests.size());
+    }
+    const std::vector<Row> groups = cut_at_gaps(row, coupling_of(parts).lookahead);
+    std::vector<std::vector<Seat>> hands(workers.size());
+    for (size_t group = 0; const uint32_t berth : reseat(groups, present, std::vector<Berth>(workers.size()))) {
+      std::ranges::copy(groups[group++], std::back_inserter(hands[berth]));
+    }
+    const double most_load = load_of(std::ranges::max(parts, {}, load_of)) * kWorthStaying;
+    if (std::ranges::all_of(
+            hands, [&](Row hand) { return !hand.empty() && fits_in_a_worker(hand) && load_of(hand) <= most_load; })) {
+      for (size_t berth = 0; berth < workers.size(); ++berth) {
+        workers[berth].guests.clear();
+        std::ranges::for_each(hands[berth],
+                              [&](const Seat& seat) { workers[berth].guests.push_back(order_.guests[seat.rank]); });
+      }
+    }
+  }
+
   [[nodiscard]] std::vector<GuestPlacement> place_by_load() const {
     const size_t most = std::min(pool_.size(), std::max(order_.guests.size(), pool_.pinned_count()));
     if (request_.placement == Placement::kSpread) {

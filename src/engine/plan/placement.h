@@ -36,7 +36,8 @@ struct GuestPlacement {
   double slowdown = 0;         // If the ports divide as well as the guests do.
   double fill = 0;
   double checkpoint_fill = 0;
-  double surcharge = 1;  // As for Room.
+  double surcharge = 1;      // As for Room.
+  bool is_reseated = false;  // It is the next one's hosts, with most guests where they are now.
 
   [[nodiscard]] double rating_at(double its_slowdown) const {
     return surcharge * cost::rating(its_slowdown, shares.size());

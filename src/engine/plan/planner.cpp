@@ -16,6 +16,7 @@ namespace {
 // Another placement is tried in full only if it promises this much more than the best so far has turned out to give.
 constexpr double kWorthTrying = 0.9;
 constexpr double kWorthMoreWorkers = 0.5;
+constexpr double kWorthMovingAll = 0.87;
 constexpr double kWorthCopies = 0.9;
 
 struct Cuts {
@@ -164,6 +165,14 @@ Plan Planner::plan(const PlanRequest& request) const {
   const std::vector<GuestPlacement> placements = place_guests(scenario, order, workload, request);
   const GuestPlacement* best = &placements.front();
   Cuts cuts = cut_network({scenario, turns, workload, *best});
+  // Guests that are left where they are may share ports that neighbours would have to themselves.
+  if (best->is_reseated) {
+    if (Cuts afresh = cut_network({scenario, turns, workload, placements[1]});
+        afresh.slowdown < cuts.slowdown * kWorthMovingAll) {
+      cuts = std::move(afresh);
+      best = &placements[1];
+    }
+  }
   size_t fewest_tried = best->shares.size();
   for (const GuestPlacement& other : placements) {
     const double to_beat = best->rating_at(cuts.slowdown);

@@ -1,6 +1,7 @@
 #include "engine/plan/worker_split.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <set>
 
@@ -9,6 +10,9 @@ namespace {
 
 // Finer cuts than these have less lookahead.
 constexpr size_t kEnoughGroups = 8;
+// In one data centre few of a store's guests compute in the same microseconds. More workers then only spread its code
+// over more caches, and translate it more often.
+constexpr size_t kWidestIfTight = 8;
 
 cost::Crew crew_of(const std::vector<Row>& workers, cost::Crew host) {
   for (const Row worker : workers) {
@@ -77,9 +81,9 @@ std::vector<Row> split_among_workers(Row row, const cost::Crew& host) {
 }
 
 std::vector<Row> widened(std::vector<Row> workers, Row row, const cost::Crew& host) {
-  // Few of a store's guests compute in the same microseconds, so more gain next to nothing.
   constexpr size_t kWidest = 16;
-  const size_t wanted = std::min({kWidest, row.size() / 2, size_t{host.quiet_cores}});
+  const bool is_tight = is_flat(row) && cost::is_tight(row.back().gap_before);
+  const size_t wanted = std::min({is_tight ? kWidestIfTight : kWidest, row.size() / 2, size_t{host.quiet_cores}});
   if (row.size() < cost::kGuestsWorthAWideStart || workers.size() >= wanted) {
     return workers;
   }
@@ -106,7 +110,11 @@ std::optional<DealtWorkers> dealt(const std::vector<Row>& workers, Row row, cons
   constexpr size_t kGuestsForAPortWorker = 64;
   // A large host's agent has a store's checkpoints and files to write meanwhile.
   const size_t for_workers = std::min(host.quiet_cores, host.cores - host.cores / 16 * 2);
-  const size_t cores = std::min(is_first_guess ? row.size() / 2 : workers.size(), for_workers);
+  // The most guests that are busy in one lookahead grow far more slowly than the store.
+  constexpr double kWorkersForTheRootOfTheGuests = 1.5;
+  const size_t guess =
+      std::max(static_cast<size_t>(kWorkersForTheRootOfTheGuests * std::sqrt(row.size())), kWidestIfTight);
+  const size_t cores = std::min(is_first_guess ? std::min(guess, row.size() / 2) : workers.size(), for_workers);
   if (!has_room_to_deal(row.size(), cores) || !is_flat(row)) {
     return std::nullopt;
   }

@@ -7,11 +7,16 @@
 #include <algorithm>
 #include <bit>
 #include <cerrno>
+#include <utility>
+
+#include "base/coarse_clock.h"
 
 namespace simclock::engine {
 namespace {
 
 constexpr int kSeatsInAWord = 64;
+// Where strangers are everywhere, the run is owed its share of so many cores.
+constexpr int kSeatsEnoughForTurns = 8;
 // For `pinned_to`: the agent and a waker may have pinned the worker at once, so it must do that again.
 constexpr int kUnknownCore = -2;
 
@@ -19,11 +24,11 @@ constexpr uint64_t bit_of(int seat) { return uint64_t{1} << seat % kSeatsInAWord
 
 }  // namespace
 
-CoreScheduler::Cores::Cores(std::span<const int> cpus, Sharing sharing)
-    : sharing(sharing), seats(static_cast<int>(cpus.size())) {
+CoreScheduler::Cores::Cores(std::span<const int> cpus, bool is_tight)
+    : is_tight(is_tight), seats(static_cast<int>(cpus.size())) {
   for (int seat = 0; seat < seats; ++seat) {
     core_of_seat[seat] = cpus[seat];
-    free[seat / kSeatsInAWord] |= sharing == Sharing::kByTheHost ? 0 : bit_of(seat);
+    free[seat / kSeatsInAWord] |= bit_of(seat);
   }
 }
 
@@ -63,6 +68,53 @@ void CoreScheduler::hand_over(Place& from) {
   }
 }
 
+bool CoreScheduler::give_seat(LocalIndex worker, LocalIndex heir) {
+  if (core_of(places_[worker].seat) == kNoCore) {
+    wake(heir);
+    return false;
+  }
+  if (!begin_waking(places_[heir], State::kAsleep)) {
+    return false;
+  }
+  finish_waking(places_[heir], places_[worker].seat.exchange(kNoSeat));
+  return true;
+}
+
+// A hypervisor stops one core as often as another, so there is nothing to gain by leaving the one that it has stopped.
+Duration CoreScheduler::note_delay(LocalIndex worker, WallTime now, Duration delay) {
+  if (delay <= kLeastLoss) {
+    return 0ns;
+  }
+  Place& place = places_[worker];
+  const CoreWaits before = std::exchange(place.waits, CoreWaits::read_from(CoreWaits::file_of(place.pid)));
+  const Duration loss = place.waits.strangers_part_of(delay, before);
+  note_loss(worker, now, loss);
+  return loss;
+}
+
+// One loss may be a passing thread's doing. A stranger that has come to stay causes the next too.
+void CoreScheduler::note_loss(LocalIndex worker, WallTime now, Duration loss) {
+  constexpr Duration kShortestShunning = 16ms, kLongestShunning = 2s;
+  constexpr int kGrowth = 4;
+  if (loss <= kLeastLoss || !may_give_seat(worker)) {
+    return;
+  }
+  Shunning& shunning = cores_.shunning[places_[worker].seat];
+  const Duration last = shunning.lasted;
+  const bool is_again = now < shunning.until.load() + kGrowth * last;
+  shunning.lasted = is_again ? std::clamp(kGrowth * last, kShortestShunning, kLongestShunning) : kShortestShunning;
+  shunning.until = now + shunning.lasted.load();
+  cores_.any_shunned_until = std::max(cores_.any_shunned_until.load(), shunning.until.load());
+}
+
+int CoreScheduler::count_free_seats() const {
+  int count = 0;
+  for (int seat = 0; seat < seats(); ++seat) {
+    count += (cores_.free[seat / kSeatsInAWord].load() & bit_of(seat)) != 0 && core_of(seat) != kNoCore ? 1 : 0;
+  }
+  return count;
+}
+
 void CoreScheduler::lie_down(LocalIndex worker, Instant clock) {
   Place& place = places_[worker];
   free_seat(place.seat.exchange(kNoSeat));
@@ -80,6 +132,10 @@ void CoreScheduler::await_waking(LocalIndex worker, const std::function<void()>&
       rouse(worker);
     }
   }
+  if (const WallTime woken_at = places_[worker].woken_at.exchange({}); woken_at != WallTime{}) {
+    const WallTime now = exact_wall_time();
+    note_delay(worker, now, now - woken_at);
+  }
 }
 
 void CoreScheduler::wake(LocalIndex worker) {
@@ -88,6 +144,7 @@ void CoreScheduler::wake(LocalIndex worker) {
     return;
   }
   if (const int seat = take_seat(place.last_seat); seat != kNoSeat || !has_seats()) {
+    place.woken_at = exact_wall_time();
     return finish_waking(place, seat);
   }
   ++cores_.queued;
@@ -103,6 +160,7 @@ void CoreScheduler::rouse(LocalIndex worker) {
 
 void CoreScheduler::put_seat_on(int seat, int core) {
   cores_.core_of_seat[seat] = core;
+  cores_.shunning[seat].until = WallTime{};
   if (seat == seats()) {
     ++cores_.seats;
     free_seat(seat);
@@ -183,10 +241,22 @@ void CoreScheduler::pin(int pid, int core) const {
   sched_setaffinity(pid, sizeof allowed, &allowed);
 }
 
-// The core that a worker last had may still hold its cache.
 int CoreScheduler::take_seat(int preferred) {
-  const auto take = [this](int seat) {
-    return core_of(seat) != kNoCore && (cores_.free[seat / kSeatsInAWord].fetch_and(~bit_of(seat)) & bit_of(seat)) != 0;
+  const WallTime now = coarse_wall_time();
+  const int seat = take_seat(preferred, now);
+  if (seat != kNoSeat || !has_met_strangers(now)) {
+    return seat;
+  }
+  // Whoever next frees one of these, or spins in it, serves the queue.
+  const auto seated = std::ranges::count_if(places_, [](const Place& place) { return place.seat != kNoSeat; });
+  return cores_.is_tight && seated >= kSeatsEnoughForTurns ? kNoSeat : take_seat(preferred, WallTime::max());
+}
+
+// The core that a worker last had may still hold its cache.
+int CoreScheduler::take_seat(int preferred, WallTime now) {
+  const auto take = [&](int seat) {
+    return core_of(seat) != kNoCore && cores_.shunning[seat].until.load() <= now &&
+           (cores_.free[seat / kSeatsInAWord].fetch_and(~bit_of(seat)) & bit_of(seat)) != 0;
   };
   if (preferred != kNoSeat && take(preferred)) {
     return preferred;

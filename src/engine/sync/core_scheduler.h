@@ -9,6 +9,7 @@
 
 #include "base/prefetch.h"
 #include "base/time.h"
+#include "engine/sync/core_waits.h"
 
 namespace simclock::engine {
 
@@ -27,19 +28,23 @@ class CoreScheduler {
  public:
   static constexpr int kNoCore = -1;
   static constexpr int kNoSeat = -1;
+  // Whoever waits longer for a core has met a stranger there.
+  static constexpr Duration kLeastLoss = 1ms;
 
-  enum class Sharing : uint8_t {
-    kPinned,
-    kByTheHost,  // Workers are only kept to the cores. If there are none, they run anywhere.
+  struct Shunning {
+    std::atomic<WallTime> until{};
+    std::atomic<Duration> lasted{};
   };
 
   // Both are in shared memory.
   struct alignas(kCacheLine) Cores {
-    Cores(std::span<const int> cpus, Sharing sharing);
+    explicit Cores(std::span<const int> cpus, bool is_tight = false);
 
-    Sharing sharing;
+    bool is_tight;  // If so, workers take turns on the other seats rather than share a core with a stranger.
     std::atomic<int> seats;
     std::array<std::atomic<int>, CPU_SETSIZE> core_of_seat{};  // kNoCore while it is closed.
+    std::array<Shunning, CPU_SETSIZE> shunning{};              // By seat.
+    std::atomic<WallTime> any_shunned_until{};
     alignas(kCacheLine) std::atomic<int> queued{0};
     alignas(kCacheLine) std::array<std::atomic<uint64_t>, CPU_SETSIZE / 64> free{};  // By seat.
   };
@@ -52,6 +57,8 @@ class CoreScheduler {
     std::atomic<int> seat{kNoSeat};  // Only the worker sets these two, and whoever is waking it.
     std::atomic<int> last_seat{kNoSeat};
     std::atomic<int> pid{0};
+    std::atomic<WallTime> woken_at{};  // Only while it is on its way to a seat that was free.
+    CoreWaits waits;                   // As of its last delay. Only the worker uses it.
   };
 
   // A sleeper has chores, and a queued worker must not wait for ever behind guests that compute.
@@ -81,6 +88,7 @@ class CoreScheduler {
   [[nodiscard]] bool is_seated(LocalIndex worker) const {
     return places_[worker].seat.load(std::memory_order_relaxed) != kNoSeat;
   }
+  [[nodiscard]] bool is_floating(LocalIndex worker) const { return has_seats() && !is_seated(worker); }
   // Whether it has a core that no other worker is waiting for.
   [[nodiscard]] bool may_spin(LocalIndex worker) const { return is_seated(worker) && !has_queue(); }
   // For a worker that spins: gives its core to one that is queued, and tells whether it still has it. So the system
@@ -92,6 +100,16 @@ class CoreScheduler {
     }
     return is_seated(worker);
   }
+
+  [[nodiscard]] bool may_give_seat(LocalIndex worker) const { return is_seated(worker); }
+  // Wakes the heir in the worker's seat, unless it is not asleep. The worker should then sleep at once.
+  bool give_seat(LocalIndex worker, LocalIndex heir);
+  // The worker has stood still for that long. Returns what it lost to strangers, and notes that.
+  Duration note_delay(LocalIndex worker, WallTime now, Duration delay);
+  // The worker has had to wait that long for its core. For a while, other free seats are then taken before that one.
+  void note_loss(LocalIndex worker, WallTime now, Duration loss);
+  [[nodiscard]] bool has_met_strangers(WallTime now) const { return now < cores_.any_shunned_until.load(); }
+  [[nodiscard]] bool has_free_seat() const { return count_free_seats() > 0; }
 
   // If the worker is asleep, it runs as soon as it can have a core.
   void wake(LocalIndex worker);
@@ -109,7 +127,7 @@ class CoreScheduler {
   using State = Place::State;
 
   [[nodiscard]] bool has_queue() const { return cores_.queued.load(std::memory_order_relaxed) > 0; }
-  [[nodiscard]] bool has_seats() const { return cores_.sharing == Sharing::kPinned && seats() > 0; }
+  [[nodiscard]] bool has_seats() const { return seats() > 0; }
   [[nodiscard]] bool is_in_place(const Place& place) const {
     const int seat = place.seat.load(std::memory_order_relaxed);
     return seat == kNoSeat ? !has_seats() : core_of(seat) != kNoCore && core_of(seat) == place.pinned_to.load();
@@ -125,7 +143,10 @@ class CoreScheduler {
   void finish_waking(Place& place, int seat);
   void move_to(Place& place, int seat) const;
   void pin(int pid, int core) const;
+  [[nodiscard]] int count_free_seats() const;
   int take_seat(int preferred);
+  // Of those that are not shunned at that time.
+  int take_seat(int preferred, WallTime now);
   void free_seat(int seat);
 
   Cores& cores_;

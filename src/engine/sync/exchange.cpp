@@ -13,11 +13,16 @@
 #include <utility>
 
 #include "base/error.h"
+#include "engine/plan/cost_model.h"
 #include "engine/sync/tree_shape.h"
 
 namespace simclock::engine {
 
 namespace {
+
+// About a microsecond.
+constexpr uint32_t kSpinsLeftToTheLastCore = 30;
+constexpr Duration kBetweenLeavesOfLoneGivers = 8ms;
 
 bool is_local(const Plan& plan, const WorkerSummary& worker, uint32_t host) {
   return plan.shares_memory || worker.host == host;
@@ -31,8 +36,7 @@ size_t Exchange::memory_size(size_t workers, size_t local_count) {
          local_count * local_count * (sizeof(Ring::Positions) + Ring::kBytes);
 }
 
-Exchange::Descriptors Exchange::create(const Plan& plan, uint32_t host, std::span<const int> cpus,
-                                       CoreScheduler::Sharing sharing) {
+Exchange::Descriptors Exchange::create(const Plan& plan, uint32_t host, std::span<const int> cpus) {
   Descriptors descriptors{FileDescriptor(memfd_create("simclock-exchange", MFD_CLOEXEC)),
                           FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))};
   const size_t local_count =
@@ -45,7 +49,7 @@ Exchange::Descriptors Exchange::create(const Plan& plan, uint32_t host, std::spa
   std::uninitialized_default_construct_n(view.header_, 1);
   std::uninitialized_default_construct_n(view.boards_, plan.workers.size());
   std::uninitialized_default_construct_n(view.desks_, local_count);
-  std::construct_at(view.cores_, cpus, sharing);
+  std::construct_at(view.cores_, cpus, cost::is_tight(plan.lookahead_between_workers));
   std::uninitialized_default_construct_n(view.places_, local_count);
   return descriptors;
 }
@@ -66,6 +70,7 @@ Exchange::Exchange(const Plan& plan, uint32_t host, const Descriptors& descripto
   for (WorkerId worker = 0; worker < plan.workers.size(); ++worker) {
     if (is_local(plan, plan.workers[worker], host)) {
       local_workers_.push_back(worker);
+      has_guests_.push_back(!plan.workers[worker].guests.empty());
       relay_has_core_ = local_workers_.size() < plan.workers[worker].host_cores;
     }
   }
@@ -121,13 +126,40 @@ void Exchange::wake_after_showing(WorkerId worker) {
     if ((desks_[local].asleep_on.load() == worker && has_waited_enough(local)) ||
         (may_have_stirred && is_stirred_in_sleep(local))) {
       // The last helper looks at the flag after it has withdrawn, so one of the two sees the other.
-      header_->wants_help.store(true);
+      ask_for_help(local);
       if (header_->helpers.load() == 0) {
         help_to_wake();
       }
       return;
     }
   }
+}
+
+void Exchange::ask_for_help(LocalIndex sleeper) {
+  header_->wanted_seat.store(places_[sleeper].last_seat.load(), std::memory_order_relaxed);
+  header_->wants_help.store(true);
+}
+
+// The sleeper's last core may still hold its cache, so the other givers let that one be first.
+void Exchange::give_way(LocalIndex giver) {
+  if (!header_->wants_help.load()) {
+    spins_while_wanted_ = 0;
+  } else if ((header_->wanted_seat.load() == places_[giver].seat.load() ||
+              ++spins_while_wanted_ > kSpinsLeftToTheLastCore) &&
+             header_->wants_help.exchange(false)) {
+    spins_while_wanted_ = 0;
+    wake_one(giver);
+  }
+}
+
+// Each leave is later paid for by waking a halted core. So these come about as seldom, and the cores that are awake
+// settle at a number that is seldom too few. Beside strangers none comes: they would move to that core.
+bool Exchange::take_leave(WallTime now) {
+  const int64_t givers = header_->givers.load();
+  WallTime last = header_->last_leave.load();
+  return now - last > kBetweenLeavesOfLoneGivers / (givers * givers) && !core_scheduler().has_met_strangers(now) &&
+         relay() > header_->resting_sleepers.load() + kFewestAwake &&
+         header_->last_leave.compare_exchange_strong(last, now);
 }
 
 bool Exchange::has_waited_enough(LocalIndex local) const {
@@ -141,7 +173,7 @@ bool Exchange::is_stirred_in_sleep(LocalIndex local) const {
 }
 
 // All may be waiting for the caller, so it makes one system call, and leaves the rest to helpers and to that sleeper.
-void Exchange::wake_one() {
+void Exchange::wake_one(std::optional<LocalIndex> giver) {
   const auto next_due = [&](LocalIndex local) {
     while (local < relay() && !has_waited_enough(local) && !is_stirred_in_sleep(local)) {
       ++local;
@@ -151,12 +183,19 @@ void Exchange::wake_one() {
   for (LocalIndex next = next_due(0); next < relay();) {
     const LocalIndex local = std::exchange(next, next_due(next + 1));
     if (next < relay()) {
-      header_->wants_help.store(true);
+      ask_for_help(next);
     }
     if (desks_[local].asleep_on.exchange(kNoWorker) == kNoWorker) {
       continue;
     }
-    call(local);
+    ++desks_[local].calls;
+    if (giver) {
+      if (core_scheduler().give_seat(*giver, local)) {
+        return;
+      }
+      continue;
+    }
+    core_scheduler().wake(local);
     // One that must queue for a core could not pass the word on in time.
     if (core_scheduler().is_seated(local)) {
       return;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -49,6 +50,7 @@ struct Desk {
   std::atomic<Duration> crept_for{0ns};
   std::atomic<uint64_t> host_delays{0};
   std::atomic<uint64_t> computed_ns{0};
+  std::atomic<uint32_t> guests_yet_to_start{0};
 
   // Only its owner writes a desk's counters, so they need no locked instruction.
   static void add_to(std::atomic<uint64_t>& counter, uint64_t amount) {
@@ -66,7 +68,7 @@ class Exchange {
     FileDescriptor relay_bell;
   };
 
-  static Descriptors create(const Plan& plan, uint32_t host, std::span<const int> cpus, CoreScheduler::Sharing sharing);
+  static Descriptors create(const Plan& plan, uint32_t host, std::span<const int> cpus);
   // Of another process. Throws if it is gone.
   static Descriptors open(const MemoryAddress& address);
   Exchange(const Plan& plan, uint32_t host, const Descriptors& descriptors);
@@ -85,6 +87,7 @@ class Exchange {
   // The relay, for a worker on another host.
   [[nodiscard]] LocalIndex local_index_of(WorkerId worker) const { return local_index_by_worker_[worker]; }
 
+  [[nodiscard]] bool has_guests(LocalIndex local) const { return has_guests_[local]; }
   // If not, whoever spins for a worker on another host may be keeping the relay from its core.
   [[nodiscard]] bool relay_has_core() const { return relay_has_core_; }
 
@@ -155,6 +158,18 @@ class Exchange {
     }
   }
 
+  // A helper may offer its core too. A sleeper starts there in a fifth of the time that it would on one that has
+  // halted, so a few spinning cores can serve many workers. The other helpers then leave the waking to such *givers*.
+  void offer_core() { ++header_->givers; }
+  void withdraw_core() { --header_->givers; }
+  [[nodiscard]] bool has_givers() const { return header_->givers.load() != 0; }
+  // A giver calls it in place of help_to_wake(), and must sleep if it has then lost its seat.
+  void give_way(LocalIndex giver);
+  // With fewer, taking turns costs a twentieth of the speed, and spares only a tenth of the CPU time.
+  static constexpr uint32_t kFewestAwake = 13;
+  // Whether a giver should sleep, and let its core halt. The more there are, the more often one may.
+  bool take_leave(WallTime now);
+
   // Sends a packet, calling `while_full` for as long as there is no room. That must empty the sender's own rings, or
   // two senders could wait for each other.
   template <class WhileFull>
@@ -191,7 +206,10 @@ class Exchange {
     std::atomic<uint32_t> news_version{0};
     std::atomic<uint32_t> resting_sleepers{0};
     alignas(kCacheLine) std::atomic<uint32_t> helpers{0};
+    std::atomic<uint32_t> givers{0};
+    std::atomic<WallTime> last_leave{};
     alignas(kCacheLine) std::atomic<bool> wants_help{false};
+    std::atomic<int> wanted_seat{CoreScheduler::kNoSeat};  // The last of the sleeper that help is wanted for.
     alignas(kCacheLine) SightingBoard sightings;
   };
 
@@ -201,7 +219,8 @@ class Exchange {
   // The two reasons to wake a sleeper.
   [[nodiscard]] bool has_waited_enough(LocalIndex local) const;
   [[nodiscard]] bool is_stirred_in_sleep(LocalIndex local) const;
-  void wake_one();
+  void ask_for_help(LocalIndex sleeper);
+  void wake_one(std::optional<LocalIndex> giver = std::nullopt);
   // The sender may hold the only core.
   void call_urgently(LocalIndex local_index);
   static void back_off(uint32_t attempt);
@@ -210,11 +229,13 @@ class Exchange {
   std::vector<WorkerId> local_workers_;
   std::vector<LocalIndex> local_index_by_worker_;
   std::vector<LocalIndex> senders_;
+  std::vector<bool> has_guests_;
   int relay_bell_;
   bool hears_all_directly_;
   bool relay_has_core_ = false;
   uint64_t packets_stamped_ = 0;
   uint64_t packets_announced_ = 0;  // Their receivers have been woken.
+  uint32_t spins_while_wanted_ = 0;
   Header* header_;
   ClockBoard* boards_;
   Desk* desks_;

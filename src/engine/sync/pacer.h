@@ -60,8 +60,10 @@ class Pacer {
   // The worker has reached the horizon that it knew, or a hold. It may not pass `stop`.
   void stopped(const Outlook& outlook, Instant stop);
 
-  // Whether it would spin if it had to wait, and so keep what it has fetched.
-  [[nodiscard]] bool has_time_to_spare() const { return core_scheduler_.may_spin(local_index_) && !doze_until(); }
+  // Whether it would spin if it had to wait.
+  [[nodiscard]] bool has_time_to_spare() const { return core_scheduler_.may_spin(local_index_); }
+  // If not, it would not keep what it fetched now.
+  [[nodiscard]] bool is_turn_near() const { return !doze_until(); }
   // Waits until horizon() may have grown to some use, or somebody calls. It may return early.
   void wait_for_horizon();
   // Waits until every worker has reached `instant`, or somebody calls, and tells whether they have.
@@ -72,7 +74,7 @@ class Pacer {
   enum class Manner : uint8_t {
     kPressing,
     kResting,  // On its promise to be quiet.
-    kDozing,   // The same, with its turn so far off that it may as well sleep.
+    kDozing,   // The same, with its turn so far off that another may have its core.
   };
 
   struct Peer {
@@ -85,11 +87,19 @@ class Pacer {
   }
   void agree_to_skip(Instant idle_until);
   void call_relay();
+  [[nodiscard]] bool may_give_way() const;
   // Nothing if its turn is near.
   [[nodiscard]] std::optional<Awaited> doze_until() const;
   void promise_quiet(Instant clock, Instant until);
   // A sleeper is woken only at `sleep_until`.
   void wait(const Awaited& awaited, Instant sleep_until, Manner manner = Manner::kPressing);
+  // These return once `over`, or when it is better to sleep. The first tells since when, if it went on for long.
+  template <class Over>
+  std::optional<WallTime> spin(Over over, WorkerId awaited, Manner manner);
+  template <class Over>
+  void spin_as_giver(Over over);
+  // After a lap that began at `before`. Gives the time.
+  WallTime end_lap(WallTime before, SpinBudget& budget, bool rests);
 
   Exchange& exchange_;
   WorkerId worker_;

@@ -44,7 +44,7 @@ Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Plan
   for (WorkerId worker = 0; worker < plan.workers.size(); ++worker) {
     if (const uint32_t host = plan.workers[worker].host; plan.neighbours.at(own_host).contains(host)) {
       workers_by_host[host].push_back(worker);
-    } else if (host_tree_.is_branch(host)) {
+    } else if (host_tree_.is_branch(host) || replays.fellows.contains(host)) {
       workers_by_host[host];
     }
   }
@@ -66,7 +66,7 @@ Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Plan
       peer.least_lookahead = std::min(peer.least_lookahead, nearest.least());
     }
     least_lookahead_ = std::min(least_lookahead_, peer.least_lookahead);
-    if (either_way >= plan.tree.least_lookahead) {
+    if (either_way >= plan.tree.least_lookahead && (!workers.empty() || host_tree_.is_branch(host))) {
       peer.branch = host_tree_.shape().branch_towards(host);
     }
     peers_.push_back(std::move(peer));
@@ -94,7 +94,9 @@ Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Plan
     promises_.emplace(exchange, layout.lookahead);
   }
   if (replays.from) {
-    stand_in_.emplace(peers_.size());
+    std::set<size_t> fellows;
+    std::ranges::for_each(replays.fellows, [&](uint32_t host) { fellows.insert(index_of(host)); });
+    stand_in_.emplace(peers_.size(), fellows, restored_at_);
   }
 }
 
@@ -121,15 +123,15 @@ Relay::Snapshot Relay::follow_workers(const Send& send) {
 }
 
 void Relay::tell_peers(const Send& send) {
-  const Snapshot now = follow_workers(send);
-  if (is_behind_all_) {
-    return;
+  if (stand_in_) {
+    feed_fellows(*stand_in_, send);
   }
+  const Snapshot now = follow_workers(send);
   if (promises_) {
     return is_promise_due(now) ? tell_all(now, send) : void();
   }
   for (Peer& peer : peers_) {
-    if (is_due(peer, now)) {
+    if (may_speak_to(peer) && (is_due(peer, now) || has_news_for_fellow(peer, now))) {
       tell_beyond(peer, now, send);
       tell(peer, now, send);
     }
@@ -137,7 +139,16 @@ void Relay::tell_peers(const Send& send) {
 }
 
 bool Relay::is_promise_due(const Snapshot& now) const {
-  const Peer& any = peers_.front();
+  const auto hearer = std::ranges::find_if(peers_, std::bind_front(&Relay::may_speak_to, this));
+  if (hearer == peers_.end()) {
+    return false;
+  }
+  if (stand_in_ && std::ranges::any_of(peers_, [&](const Peer& peer) {
+        return may_speak_to(peer) && (peer.has_missed_bookings || has_news_for_fellow(peer, now));
+      })) {
+    return true;
+  }
+  const Peer& any = *hearer;
   const auto [further, is_awaited] = promises_->gain_from_telling(local_);
   if (is_awaited && further >= stride_for(least_lookahead_, now.all_waiting)) {
     return true;
@@ -163,7 +174,13 @@ void Relay::tell_all(const Snapshot& now, const Send& send) {
   }
   std::ranges::sort(order);
   for (const auto& [earliest, peer] : order) {
-    tell(*peer, now, send, bookings);
+    if (!may_speak_to(*peer)) {
+      peer->has_missed_bookings = true;
+    } else if (std::exchange(peer->has_missed_bookings, false)) {
+      tell(*peer, now, send, promises_->all_bookings());
+    } else {
+      tell(*peer, now, send, bookings);
+    }
   }
   owes_peers_its_clocks_ = false;
 }
@@ -239,8 +256,11 @@ uint64_t Relay::add_sightings(Peer& peer) {
 
 void Relay::tell_beyond(const Peer& branch, const Snapshot& now, const Send& send) {
   for (const size_t index : branch.beyond) {
-    if (stand_in_ || has_freight(peers_[index])) {
-      tell(peers_[index], now, send);
+    if (Peer& peer = peers_[index]; !may_speak_to(peer)) {
+      // A fellow passes the clock on to it, so it must know that packets are yet to come.
+      has_freight(peer) ? host_tree_.pass_on({own_host_, peer.host, {now.clock, ++messages_told_}}) : void();
+    } else if (stand_in_ || has_freight(peer)) {
+      tell(peer, now, send);
     }
   }
 }
@@ -249,7 +269,8 @@ void Relay::tell(Peer& peer, const Snapshot& now, const Send& send, std::span<co
                  ByteView receipt) {
   send_ahead_if_long(peer, send);
   RelayHeader header{.idle_until = now.idle_until,
-                     .heeds_skips = stand_in_ ? 0U : 1U,
+                     .heeds_skips = !stand_in_,
+                     .is_for_fellow = is_fellow(peer),
                      .packet_bytes = peer.message.size() - preamble_size(peer),
                      .receipt_bytes = receipt.size(),
                      .bookings = bookings.size()};
@@ -258,6 +279,9 @@ void Relay::tell(Peer& peer, const Snapshot& now, const Send& send, std::span<co
     append(peer.message, load);
   }
   append(peer.message, receipt);
+  if (is_fellow(peer)) {
+    append(peer.message, bytes_of(ForFellows{{now.clock, now.outlook}, peer.skip_of_fellows = skip_of_fellows_}));
+  }
   append(peer.message, ByteView(reinterpret_cast<const uint8_t*>(bookings.data()), bookings.size_bytes()));
   if (host_tree_.is_branch(peer.host)) {
     header.side = host_tree_.state_for(peer.host, {now.clock, now.outlook});
@@ -289,6 +313,7 @@ void Relay::tell(Peer& peer, const Snapshot& now, const Send& send, std::span<co
   peer.promise = promise_to(peer, now);
   peer.interval = interval_start(now.clock);
   peer.outlook = now.outlook;
+  peer.clock = now.clock;
   peer.bytes_offered = 0;
   peer.is_owed_a_serial = stand_in_.has_value();
 }
@@ -306,11 +331,10 @@ void Relay::hear(uint32_t host, ByteView message) {
   }
   const ByteView encoded_receipt = take_bytes(message, header.receipt_bytes);
   peer.heard = std::max(peer.heard, header.serial);
-  for (ByteView rest = take_bytes(message, header.bookings * sizeof(Booking)); promises_ && !rest.empty();) {
-    promises_->hear(load<Booking>(take_bytes(rest, sizeof(Booking)).data()));
-  }
+  const ByteView for_fellows = take_bytes(message, header.is_for_fellow != 0 ? sizeof(ForFellows) : 0);
+  hear_bookings(index, take_bytes(message, header.bookings * sizeof(Booking)));
   hear_waybills(take_bytes(message, header.waybills * sizeof(Waybill)));
-  hear_news(message, header.sightings);
+  hear_news(message, header.sightings, is_fellow(peer) && !stand_in_->awaits_feed_from(index));
   hear_states(peer, states);
   Instant least_clock = kNever;
   for (const WorkerState& known : peer.states) {
@@ -325,16 +349,40 @@ void Relay::hear(uint32_t host, ByteView message) {
   if (!stand_in_) {
     show(peer);
     exchange_.raise_idle_until(remote_idle_until_);
-  } else if (stand_in_->awaits_feed_from(index)) {
-    auto receipt = decode<Receipt>(std::string(as_text(encoded_receipt)));
-    // A host that is no neighbour has heard only one clock for all.
-    receipt.clocks.resize(local_.size(), Instant(receipt.clocks.at(0)));
-    stand_in_->note_feed(index, std::move(receipt), least_clock);
-    skips_alone_until_ = stand_in_->outlook_of_others(restored_at_).next_event;
-    forward_what_was_fed();
+    return;
+  }
+  const bool is_feed = stand_in_->awaits_feed_from(index);
+  const bool was_held_back = stand_in_->are_fellows_behind();
+  if (is_feed) {
+    hear_feed(*stand_in_, index, encoded_receipt, least_clock);
+  }
+  if (is_fellow(peer) && !for_fellows.empty()) {
+    const auto told = load<ForFellows>(for_fellows.data());
+    stand_in_->hear_fellow(index, told.state);
+    skip_of_fellows_ = std::max(skip_of_fellows_, told.idle_until);
+  }
+  if (is_feed || (is_fellow(peer) && (was_held_back || is_behind_all_))) {
     std::ranges::for_each(peers_, std::bind_front(&Relay::show, this));
   } else {
     show(peer);
+  }
+  if (stand_in_->is_fed()) {
+    exchange_.raise_idle_until(skip_of_fellows_);
+  }
+}
+
+// A survivor says that it has sent packets that were due all through what the lost workers had done. Once their
+// stand-ins have left the checkpoint they have those, and fellows need not doubt each other's promises for them.
+void Relay::hear_bookings(size_t peer, ByteView bookings) {
+  while (promises_ && !bookings.empty()) {
+    auto booking = load<Booking>(take_bytes(bookings, sizeof(Booking)).data());
+    if (stand_in_ && stand_in_->has_fellows() && !stand_in_->is_fellow(peer) && stand_in_->awaits_feed_from(peer) &&
+        booking.first == kNotStarted && booking.worker < peer_by_worker_.size() &&
+        (exchange_.local_index_of(booking.worker) != exchange_.relay() ||
+         stand_in_->is_fellow(peer_by_worker_[booking.worker]))) {
+      booking.last = std::min(booking.last, restored_at_);
+    }
+    promises_->hear(booking);
   }
 }
 
@@ -359,10 +407,11 @@ void Relay::hear_states(Peer& peer, ByteView told) {
 }
 
 // What a host hears of its own workers, they have posted already; or, if they are replayed, they must post it again.
-void Relay::hear_news(ByteView items, uint64_t sightings) {
+// A fellow passes back what they have only just posted, which shows nothing about the lost ones.
+void Relay::hear_news(ByteView items, uint64_t sightings, bool may_be_echoes) {
   for (; sightings > 0; --sightings) {
     const auto item = load<SightingItem>(take_bytes(items, sizeof(SightingItem)).data());
-    if (item.topic >= SightingBoard::kMaxTopics) {
+    if (item.topic >= SightingBoard::kMaxTopics || (may_be_echoes && item.origin == own_host_)) {
       continue;
     }
     heard_sightings_.resize(std::max<size_t>(heard_sightings_.size(), item.topic + 1));
@@ -380,7 +429,7 @@ void Relay::hear_news(ByteView items, uint64_t sightings) {
     }
     if (const LocalIndex local = exchange_.local_index_of(item.worker); local == exchange_.relay()) {
       exchange_.publish_news(item.worker, item.news);
-    } else {
+    } else if (!may_be_echoes) {
       News& heard = own_news_heard_[local];
       heard = {std::min(heard.settled, item.news.settled), std::min(heard.failed, item.news.failed)};
     }
@@ -405,7 +454,7 @@ void Relay::show(Peer& peer) {
   }
   show_workers(peer);
   if (host_tree_.is_branch(peer.host)) {
-    host_tree_.hear(peer.host, {peer.side.clock, outlook_to_show(peer.side)});
+    host_tree_.hear(peer.host, {within_reach_of_fellows(peer.side.clock), outlook_to_show(peer.side)});
     for (const size_t other : peer.beyond) {
       show_workers(peers_[other]);
     }
@@ -428,7 +477,7 @@ Instant Relay::clock_to_show(const Peer& peer, size_t at) const {
 
 void Relay::show_workers(Peer& peer) {
   for (size_t at = 0; at < peer.workers.size(); ++at) {
-    const WorkerState state{clock_to_show(peer, at),
+    const WorkerState state{within_reach_of_fellows(clock_to_show(peer, at)),
                             peer.branch ? peers_[index_of(*peer.branch)].side.outlook : peer.states[at].outlook};
     exchange_.board(peer.workers[at]).set_outlook(outlook_to_show(state));
     if (!promises_) {
@@ -445,7 +494,7 @@ void Relay::show_promises() {
 
 Outlook Relay::outlook_to_show(const WorkerState& state) {
   note_sent_until(state.outlook);
-  return stand_in_ && is_behind_all_ ? stand_in_->outlook_of_others(restored_at_) : state.outlook;
+  return stand_in_ && is_behind_all_ ? stand_in_->outlook_of_others() : state.outlook;
 }
 
 void Relay::note_sent_until(const Outlook& outlook) {

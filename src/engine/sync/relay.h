@@ -30,6 +30,7 @@ class Relay {
     std::function<uint64_t()> most_kept_bytes;
     std::optional<network::CheckpointNumber> from;
     Instant restored_at;
+    std::set<uint32_t> fellows;
   };
 
   // `while_stuck` is called while a worker's ring is full. It may throw to give up.
@@ -38,8 +39,8 @@ class Relay {
 
   // Sends whatever is due. Throws ReplayedDifferently.
   void tell_peers(const Send& send);
-  // In its place, for a replay that may yet be called off.
-  void keep_silent() { follow_workers({}); }
+  // For a replay that may yet be called off. Only its fellows are then told anything.
+  void set_mute(bool is_mute) { is_mute_ = is_mute; }
   // Throws if the message is malformed.
   void hear(uint32_t host, ByteView message);
   // After a batch of hear().
@@ -73,6 +74,7 @@ class Relay {
     std::vector<size_t> beyond;      // Of a branch: the peers whose clocks come through it.
     size_t bytes_offered = 0;        // To a branch, for those, since it was last told.
     bool is_owed_a_serial = false;
+    bool has_missed_bookings = false;  // They were told while this one could only speak to its fellows.
 
     // As last heard; but no clock goes back when a host is replayed.
     std::vector<WorkerState> states;
@@ -85,6 +87,8 @@ class Relay {
     Instant promise = kNotStarted;
     Instant interval = kNotStarted;
     Outlook outlook;
+    Instant clock = kNotStarted;
+    Instant skip_of_fellows = kNotStarted;
     std::vector<News> news;
     std::vector<events::Sighting> sightings;
     uint32_t news_version = 0;
@@ -115,7 +119,8 @@ class Relay {
             ByteView receipt = {});
   void hear_states(Peer& peer, ByteView told);
   void hear_waybills(ByteView waybills);
-  void hear_news(ByteView items, uint64_t sightings);
+  void hear_bookings(size_t peer, ByteView bookings);
+  void hear_news(ByteView items, uint64_t sightings, bool may_be_echoes);
   // Lets this host's workers see the peer's.
   void show(Peer& peer);
   void show_promises();
@@ -144,6 +149,18 @@ class Relay {
   void check_is_unheard_of(const StandIn& stand_in, size_t peer, ByteView packet) const;
   [[nodiscard]] bool has_repeated_news(const StandIn& stand_in) const;
   void follow_replay(StandIn& stand_in, Instant clock);
+  [[nodiscard]] bool is_fellow(const Peer& peer) const {
+    return stand_in_ && stand_in_->is_fellow(&peer - peers_.data());
+  }
+  [[nodiscard]] bool may_speak_to(const Peer& peer) const {
+    return is_fellow(peer) ? stand_in_->is_fed() : !is_behind_all_ && !is_mute_;
+  }
+  [[nodiscard]] Instant within_reach_of_fellows(Instant clock) const {
+    return stand_in_ ? std::min(clock, stand_in_->furthest_clock_to_show()) : clock;
+  }
+  void feed_fellows(StandIn& stand_in, const Send& send);
+  [[nodiscard]] bool has_news_for_fellow(const Peer& peer, const Snapshot& now) const;
+  void hear_feed(StandIn& stand_in, size_t peer, ByteView receipt, Instant least_clock);
 
   Exchange& exchange_;
   const PlanLayout& layout_;
@@ -170,9 +187,11 @@ class Relay {
   std::vector<News> own_news_heard_;            // By local worker, as others have passed it back.
   KeptTraffic kept_;
   Instant restored_at_;
+  Instant skip_of_fellows_ = kNotStarted;  // The furthest that any of them has made while it was behind all survivors.
   std::optional<StandIn> stand_in_;
   Bytes unforwarded_;  // Until it is fed. Each packet follows its Way.
   bool is_behind_all_ = false;
+  bool is_mute_ = false;
   bool has_replayed_ = false;
   bool owes_peers_its_clocks_ = false;
 };

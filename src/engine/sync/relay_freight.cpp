@@ -40,7 +40,7 @@ Way Relay::choose_way(WorkerId to, ByteView packet) {
     return {.to = direct};
   }
   const uint16_t branch = branch_by_worker_[to];
-  const bool rides = stand_in_ ? stand_in_->is_owed(branch, fingerprint_of_packet(packet))
+  const bool rides = stand_in_ ? stand_in_->has_gone_by(branch, fingerprint_of_packet(packet))
                                : (peers_[branch].bytes_offered += packet.size()) <= kBytesThatRideTheTree;
   return {.to = rides ? branch : direct};
 }
@@ -102,7 +102,7 @@ void Relay::add_packet(Peer& peer, ByteView packet, const Send& send) {
     }
     peer.packer.add(network::ghost_of(packet), peer.ghosts.back());
   }
-  if (send && !is_behind_all_) {
+  if (send && may_speak_to(peer)) {
     send_ahead_if_long(peer, send);
   }
 }
@@ -143,7 +143,7 @@ void Relay::pass_on(size_t peer, ByteView packets, ByteView ghosts) {
 
 void Relay::take_in(size_t peer, ByteView packet) {
   const auto header = load<Transit>(packet.data());
-  const bool is_sound = header.port < layout_.ports.size() && header.destination < layout_.order.guests.size() &&
+  const bool is_sound = header.port < layout_.ports.size() && header.destination < layout_.order.card_count() &&
                         header.size <= kLargestMtu && !header.holds_bytes() &&
                         (!header.is_ghost() || layout_.is_copied(header.port));
   const WorkerId worker = is_sound ? layout_.worker_for(header) : kNoWorker;

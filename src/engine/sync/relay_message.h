@@ -1,8 +1,8 @@
 #pragma once
 
 // A message is a RelayHeader, a WorkerState for each of the sender's workers if it is a neighbour, packets, ghosts, a
-// Receipt if it ends a feed, Bookings, Waybills, SightingItems and NewsItems. Packets that would make it long go ahead,
-// with only a RelayHeader.
+// Receipt if it ends a feed, ForFellows, Bookings, Waybills, SightingItems and NewsItems. Packets that would make it
+// long go ahead, with only a RelayHeader.
 
 #include <stdexcept>
 
@@ -12,7 +12,8 @@ namespace simclock::engine {
 
 struct RelayHeader {
   Instant idle_until;
-  uint32_t heeds_skips;
+  uint16_t heeds_skips;
+  uint16_t is_for_fellow;
   uint32_t has_only_packets;
   WorkerState side;  // For a branch of the host tree.
   MessageSerial serial;
@@ -22,6 +23,12 @@ struct RelayHeader {
   uint64_t bookings;
   uint64_t waybills;
   uint64_t sightings;
+};
+
+// In each message of a stand-in to a fellow.
+struct ForFellows {
+  WorkerState state;   // Of all its workers.
+  Instant idle_until;  // As far as the fellows are concerned.
 };
 
 struct SightingItem {

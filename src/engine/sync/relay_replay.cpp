@@ -46,6 +46,38 @@ void Relay::feed(uint32_t host, network::CheckpointNumber since, const Send& sen
   peer.is_owed_a_serial = true;  // If the old host goes on, it gets the waybill of a message that it did not.
 }
 
+void Relay::feed_fellows(StandIn& stand_in, const Send& send) {
+  for (size_t index = 0; stand_in.has_fellows() && index < peers_.size(); ++index) {
+    if (stand_in.is_fellow(index) && !stand_in.has_fed_fellow(index)) {
+      const auto is_branch = [this](size_t peer) { return host_tree_.is_branch(peers_[peer].host); };
+      if (const std::optional<Receipt> receipt = stand_in.receipt_for_fellow(index, is_branch)) {
+        // It vouches for no clock, since its workers may have begun, and their packets be unbooked or yet to be sent.
+        std::ranges::fill(local_, WorkerState{});
+        tell(peers_[index], {kNotStarted, kNotStarted}, send, {}, as_view(encode(*receipt)));
+      }
+    }
+  }
+}
+
+bool Relay::has_news_for_fellow(const Peer& peer, const Snapshot& now) const {
+  // Within an interval, the promises skip idle time.
+  const bool looks_idle =
+      promises_ ? now.outlook.next_event > interval_boundary_from(now.clock)
+                : now.outlook.next_event - now.clock > std::min(least_lookahead_ * kRoundsWorthSkipping, kLongestLead);
+  return is_fellow(peer) &&
+         (skip_of_fellows_ > peer.skip_of_fellows ||
+          stand_in_->is_news_for_fellows({peer.clock, peer.outlook}, {now.clock, now.outlook}, looks_idle));
+}
+
+void Relay::hear_feed(StandIn& stand_in, size_t peer, ByteView encoded, Instant least_clock) {
+  auto receipt = decode<Receipt>(std::string(as_text(encoded)));
+  // A host that is no neighbour has heard only one clock for all.
+  receipt.clocks.resize(local_.size(), Instant(receipt.clocks.at(0)));
+  stand_in.note_feed(peer, std::move(receipt), least_clock, host_tree_.is_branch(peers_[peer].host));
+  skips_alone_until_ = stand_in.others_clock();
+  forward_what_was_fed();
+}
+
 bool Relay::has_repeated_news(const StandIn& stand_in) const {
   bool has_all = true;
   Instant first_unheard = kNever;
@@ -77,6 +109,9 @@ void Relay::follow_replay(StandIn& stand_in, Instant clock) {
     exchange_.call(local);
   }
   owes_peers_its_clocks_ |= stand_in.has_caught_up_with_another(local_);
+  if (is_behind_all_ && stand_in.has_fellows()) {
+    skip_of_fellows_ = std::max(skip_of_fellows_, exchange_.idle_until());
+  }
   if (stand_in.is_behind_all(clock)) {
     return;
   }
@@ -85,15 +120,18 @@ void Relay::follow_replay(StandIn& stand_in, Instant clock) {
     exchange_.skip_idle_time(std::max(clock, exchange_.idle_until()));
   }
   const bool has_repeated_all = has_replayed_ || (stand_in.has_repeated_packets() && has_repeated_news(stand_in));
-  has_replayed_ = has_repeated_all && stand_in.is_as_far_as_heard();
+  has_replayed_ = has_repeated_all && stand_in.is_as_far_as_heard() && !stand_in.are_fellows_behind();
+  if (stand_in.may_heed_skips(clock)) {
+    exchange_.raise_idle_until(remote_idle_until_);
+  }
   if (!stand_in.is_past_the_loss(clock)) {
     return;
   }
   if (!has_repeated_all) {
     throw ReplayedDifferently("left out a packet, an exit or a line of the lost ones");
   }
-  exchange_.raise_idle_until(remote_idle_until_);
-  if (has_replayed_) {
+  const auto awaits_word = [&](const Peer& peer) { return is_fellow(peer) && peer.clock < stand_in.others_clock(); };
+  if (has_replayed_ && std::ranges::none_of(peers_, awaits_word)) {
     stand_in_.reset();
   }
 }

@@ -7,7 +7,7 @@
 namespace simclock::engine {
 
 struct WorkerCommand {
-  enum class Kind : uint8_t { kHold, kCheckpoint, kRelease };
+  enum class Kind : uint8_t { kHold, kCheckpoint, kRelease, kLeavePlan };
   Kind kind = Kind::kHold;
   Instant at;
   std::string folder;

@@ -58,6 +58,10 @@ class GuestPool final : private guest::Sink {
             std::function<void()> relieve_recorder, events::OutputWatcher::Post post_news);
 
   void add(GuestStatus status, std::unique_ptr<guest::Guest> guest);
+  // In its place, for one that an earlier pool has given up.
+  void keep(GuestStatus status, std::unique_ptr<guest::Guest> guest);
+  // Nothing else may be called afterwards.
+  std::map<GuestId, std::unique_ptr<guest::Guest>> give_up_all();
 
   // News has given these an instant, or an earlier one.
   void expect_cues(const std::vector<scenario::CueId>& cues);
@@ -114,7 +118,9 @@ class GuestPool final : private guest::Sink {
     auto operator<=>(const Decision&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
   };
 
-  uint32_t& local_of(network::Rank rank) { return local_by_slot_[rank % guest::kSlotCount]; }
+  uint32_t& local_of(network::Rank rank) {
+    return local_by_slot_[layout_.order.rank_of_owner(rank) % guest::kSlotCount];
+  }
   void await(Decision decision, scenario::Cued cued);
   void expect(Decision decision);
   void tell_decisions(Instant horizon);

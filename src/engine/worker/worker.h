@@ -13,6 +13,13 @@
 
 namespace simclock::engine {
 
+// What a worker's process carries from one plan to the next.
+struct Residents {
+  std::map<GuestId, std::unique_ptr<guest::Guest>> guests;  // Between plans.
+  std::optional<Instant> checkpoint;                        // They are just as in the one at that instant.
+  ImageMemory images;
+};
+
 // One worker's whole job: its ports and guests, run in rounds up to the horizon that the other workers allow.
 class Worker final : private Forwarder::Exits {
  public:
@@ -27,10 +34,16 @@ class Worker final : private Forwarder::Exits {
     network::CheckpointNumber first_checkpoint = 0;
   };
 
-  Worker(const Setup& setup, Exchange& exchange, AgentLine& agent, const GuestFactory& make_guest);
+  enum class Ending : uint8_t {
+    kFinished,  // It has reported that.
+    kLeftPlan,  // Its guests are among the residents again.
+  };
 
-  // Returns once it has reported Finished.
-  void run();
+  // It takes the guests of `residents`, which must all be its own in this plan.
+  Worker(const Setup& setup, Exchange& exchange, AgentLine& agent, const GuestFactory& make_guest,
+         Residents& residents);
+
+  Ending run();
 
  private:
   void start_guests(const GuestFactory& make_guest);
@@ -47,6 +60,8 @@ class Worker final : private Forwarder::Exits {
   void show_outlook();
   // Returns false once nothing is left to happen anywhere.
   bool get_more_time();
+  // Does a few microseconds of what would otherwise keep the others waiting later. Returns false if there was nothing.
+  bool use_spare_time();
   void await_permit();
   void look_around();
   void receive_packets();
@@ -56,6 +71,7 @@ class Worker final : private Forwarder::Exits {
   void post_news(events::Topic topic, events::Sighting sighting);
   void obey_orders();
   void take_checkpoint(const WorkerCommand& order);
+  void leave_plan();
   void finish();
 
   void to_worker(WorkerId worker, Instant due, network::Transit& packet) override;
@@ -90,7 +106,9 @@ class Worker final : private Forwarder::Exits {
   Instant permit_wanted_ = kNotStarted;
   Instant hold_ = setup_.hold_at;
   std::optional<WorkerCommand> checkpoint_;
-  ImageMemory images_;
+  Residents& residents_;
+  std::optional<Instant> last_checkpoint_;
+  bool is_leaving_plan_ = false;
   uint32_t orders_seen_ = 0;
   uint8_t checkpoint_mark_ = network::mark_of(setup_.first_checkpoint);
 };

@@ -30,6 +30,9 @@ class Uplink {
   // How many packets have been added, and how many of those have left or been lost.
   [[nodiscard]] uint64_t added() const { return added_; }
   uint64_t gone(Instant now);
+  [[nodiscard]] const scenario::QueueSize& limit() const { return limit_; }
+  // It may still hold some that have started.
+  [[nodiscard]] const Backlog& waiting() const { return waiting_; }
   [[nodiscard]] bool fits(uint64_t packets, uint64_t bytes) const {
     return (limit_.in_packets ? packets : bytes) <= limit_.amount;
   }

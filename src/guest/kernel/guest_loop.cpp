@@ -18,6 +18,12 @@ GuestLoop::GuestLoop(GuestId id, machine::Machine& machine)
   }
 }
 
+void GuestLoop::foresee() {
+  supervisor_.foresee();
+  kernel_.files().core_dumps().foresee();
+  snapshot_due_ = kernel_.files().core_dumps().snapshot_due();
+}
+
 Instant GuestLoop::deliver(Instant due, ByteView packet) {
   due = std::max(due, kernel_.now() + 1ns);
   inbox_.push(due, packet);
@@ -143,7 +149,9 @@ void GuestLoop::end_work_on(const Inbox::Entry& entry) {
   IpLayer& ip = kernel_.network().ip();
   entry.work.core ? kernel_.scheduler().go_on_with_interrupt(*entry.work.core) : ip.charge_for_arrival(entry.packet);
   ip.time_in_work = kernel_.now() - entry.work.began;
-  kernel_.network().receive(entry.packet);
+  if (kernel_.aims() == nullptr || kernel_.aims()->admit(entry.packet)) [[likely]] {
+    kernel_.network().receive(entry.packet);
+  }
   ip.time_in_work = 0ns;
   inbox_.end_work();
 }

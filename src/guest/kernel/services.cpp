@@ -51,12 +51,6 @@ bool must_leave_at_its_stop(const scenario::Process& spec) {
   return spec.expect.kind == scenario::Expectation::Kind::kRunning && spec.expect.excused_by_stop;
 }
 
-// A run that goes on from this one's state may add checks.
-bool may_be_checked() {
-  const scenario::Scenario& scenario = guest::world().scenario();
-  return !scenario.checks.empty() || scenario.may_branch;
-}
-
 // Cues may fall in any order, and a clock never goes back.
 bool is_clock_ahead_of(const scenario::GuestEvent& set, const events::Timeline& timeline, GuestId guest) {
   const scenario::Scenario& scenario = guest::world().scenario();
@@ -74,6 +68,7 @@ Services::Services(Init& init, const scenario::Guest& spec)
   find_process_with(Role::kCheck, spec, check_);
   find_process_with(Role::kTake, spec, taker_);
   find_process_with(Role::kGive, spec, giver_);
+  find_process_with(Role::kTest, spec, tester_);
 }
 
 void Services::power_on() {
@@ -149,14 +144,14 @@ std::optional<scenario::GuestEvent> Services::take_event(events::Timeline& timel
   }
   const events::EventPlace place = *turn->place;
   if (turn->outcome != Outcome::kApplied) {
-    note_outcome(place, turn->outcome);
+    note_outcome(*turn, turn->outcome);
     if (event.kind == EventKind::kExec) {
       note_stage(event.value, Stage::kCut);
     }
     return std::nullopt;
   }
   const auto end_with = [&](bool has_hit) {
-    note_outcome(place, has_hit ? Outcome::kApplied : Outcome::kNoProcess);
+    note_outcome(*turn, has_hit ? Outcome::kApplied : Outcome::kNoProcess);
     return std::nullopt;
   };
   switch (event.kind) {
@@ -173,18 +168,26 @@ std::optional<scenario::GuestEvent> Services::take_event(events::Timeline& timel
       open_execs_.emplace(event.value, place);
       schedule(event.value, init_.now());
       return std::nullopt;
+    case EventKind::kAim:
+      return event;
     case EventKind::kCorrupt:
       note_outcome(place, Outcome::kBegun);
       return event;
     default:
       const bool is_late = event.kind == EventKind::kSet && is_clock_ahead_of(event, timeline, guest);
-      note_outcome(place, is_late ? Outcome::kClockWasAhead : Outcome::kApplied);
+      note_outcome(*turn, is_late ? Outcome::kClockWasAhead : Outcome::kApplied);
       return event;
   }
 }
 
 void Services::note_outcome(events::EventPlace place, Outcome outcome) {
   init_.note(events::OutcomeNote{place, outcome}.text());
+}
+
+void Services::note_outcome(const events::Timeline::Turn& turn, Outcome outcome) {
+  const events::OutcomeNote note{turn.place.value_or(events::EventPlace{}), outcome};
+  init_.note(turn.cause.empty() ? note.text()
+                                : events::StrikeNote{note, turn.event.kind, turn.event.value, turn.cause}.text());
 }
 
 void Services::release(Instant earliest) {
@@ -265,7 +268,7 @@ void Services::suspect_execs(size_t process) {
 void Services::note_undone(size_t process, std::optional<Instant> made_at) {
   const scenario::Process& spec = spec_of(process);
   const bool is_server = spec.expect.kind == scenario::Expectation::Kind::kRunning && spec.done.empty();
-  if (may_be_checked() && !is_server && process != check_ && !spec.is_carrier()) {
+  if (!is_server && process != check_ && !spec.is_carrier()) {
     init_.note(events::UndoneNote{static_cast<uint32_t>(process), made_at}.text());
   }
 }
@@ -348,6 +351,9 @@ void Services::act() {
     if (service.start <= now && process == check_ && init_.timeline().is_kept_down()) {
       service.start = now + init_.spec().readiness.every;
     }
+    if (service.start <= now && process == tester_ && all_that_run([](const Service& each) { return !each.runs; })) {
+      service.start = kNever;
+    }
     if (service.start <= now) {
       const bool awaits_family = service.is_family_killed && init_.has_family(process);
       service.start = awaits_family ? now + kBetweenLooksAtTheDying : init_.turn_of(process);
@@ -390,6 +396,15 @@ void Services::start(size_t process) {
     note_stage(process, Stage::kBegun);
   }
   init_.start(process);
+  if (is_run(process)) {
+    keep_tester(init_.now());
+  }
+}
+
+void Services::keep_tester(Instant earliest) {
+  if (tester_ && !services_[*tester_].runs && !all_that_run([](const Service& each) { return !each.runs; })) {
+    schedule(*tester_, earliest);
+  }
 }
 
 void Services::stop(size_t process) {
@@ -435,10 +450,9 @@ bool Services::is_excused(const Service& service, int status) const {
          (status == 0 ? std::ranges::any_of(kRequestsToLeave, was_sent) : was_sent(fatal_signal(status)));
 }
 
+// With no checks too, since `judge` may bring some later.
 void Services::note_stage(size_t process, Stage stage) {
-  if (may_be_checked()) {
-    init_.note(events::StageNote{static_cast<uint32_t>(process), stage}.text());
-  }
+  init_.note(events::StageNote{static_cast<uint32_t>(process), stage}.text());
 }
 
 Stage Services::stage_at_exit(size_t process, int status, bool is_own_doing) const {
@@ -476,6 +490,13 @@ void Services::on_exit(size_t process, int status) {
   const scenario::Process& spec = spec_of(process);
   if (spec.is_carrier()) {
     return on_carrier_end(process, status);
+  }
+  if (process == tester_) {
+    return keep_tester(init_.now() + kBetweenLooksAtTheDying);
+  }
+  if (spec.role == Role::kLook) {
+    init_.note(events::LookNote{status}.text());
+    return init_.fail("the command has ended");  // Nothing after that is of use, and a failure ends the run.
   }
   has_one_died_ |= fatal_signal(status) != 0;
   const bool is_own_doing = !is_excused(service, status);
@@ -627,6 +648,15 @@ bool Services::all_that_run(bool (*is_so)(const Service&)) const {
   return true;
 }
 
+bool Services::is_awaited() const {
+  for (size_t process = 0; process < services_.size(); ++process) {
+    if (spec_of(process).expect.awaited() && (services_[process].runs || is_due_to_start(process))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool Services::is_at_rest() const {
   if (has_settled_ || ((is_held_ || taker_) && is_powered_)) {
     return has_settled_;
@@ -694,7 +724,7 @@ void Services::add_to(guest::Report& report) const {
     if (process == taker_ && service.runs) {
       report.warnings.emplace_back("it was still copying a folder from another guest at the end");
     }
-    report.has_finished &= !service.runs || process == giver_;
+    report.has_finished &= !service.runs || process == giver_ || process == tester_;
     if (is_held_ && is_powered_ && is_run(process) && spec.expect.awaited()) {
       unmet("was still waiting at the end for " +
             guest::world().scenario().cues[release_of(init_.spec())->cued.cue].text);
@@ -705,7 +735,7 @@ void Services::add_to(guest::Report& report) const {
     } else if (service.failure_to_mend && spec.expect.awaited() && !service.told_to_stop) {
       unmet(describe_exit(*service.failure_to_mend) + " and an event kept it from starting again");
     } else if (service.start != kNever && !service.restarts.pending && spec.expect.judged() &&
-               (spec.expect.awaited() || paused_at_ == kNever)) {
+               (spec.expect.awaited() || (paused_at_ == kNever && !has_settled_))) {
       unmet("had not started at the end");
     } else if (service.runs && spec.expect.awaited()) {
       unmet("was still running at the end");

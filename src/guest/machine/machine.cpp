@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/file_blocks.h"
 #include "guest/machine/arena.h"
+#include "guest/machine/cpu/traps.h"
 #include "guest/machine/memory/host_memory.h"
 #include "guest/machine/memory/snapshot.h"
 
@@ -88,6 +89,9 @@ Machine::Machine(Slot slot, const Options& options, ClockPage& clock)
     : clock_(clock), options_(options), hosts_(slot, options.isolate, options.execution != Execution::kInPlace) {}
 
 Machine& Machine::create(uint32_t slot_number, const Options& options) {
+  if (options.execution == Execution::kInPlace) {
+    trap_time_stamps();
+  }
   const Slot slot = claim_slot(slot_number);
   auto* clock = new (slot.arena().data()) ClockPage;
   new (&arena_of(slot)) Arena({slot.packed_arena().start + kMachineOffset + sizeof(Machine), slot.packed_arena().end},
@@ -120,6 +124,9 @@ Machine& Machine::restore(uint32_t slot_number, ByteSource& image, void (*reopen
   restore_arena(slot, source);
   Machine& machine = *machine_in(slot);
   machine.on_huge_pages_ = false;
+  if (machine.execution() == Execution::kInPlace) {
+    trap_time_stamps();
+  }
   const Scope scope(machine);
   reopen_files(machine, source);
   machine.hosts_.restore_spaces(source);

@@ -1,5 +1,8 @@
 #include "guest/vm/board.h"
 
+#include <netinet/ip.h>
+
+#include "base/error.h"
 #include "base/serialize.h"
 #include "cpu/model.h"
 #include "guest/guest.h"
@@ -7,14 +10,14 @@
 #include "guest/kernel/net/ip/ip_header.h"
 #include "guest/kernel/services.h"
 #include "guest/listings.h"
+#include "guest/machine/machine.h"
 #include "guest/world.h"
+#include "scenario/cards.h"
 
 namespace simclock::vm {
 namespace {
 
-// A VM reports this often even when it is given no limit, as at the end of the run.
-constexpr Duration kLongestSilence = 1ms;
-static_assert(kLongestSilence <= kernel::Services::kLeastReaction);
+static_assert(Board::kLongestSilence <= kernel::Services::kLeastReaction);
 
 uint64_t to_uptime(Instant instant) { return to_ns(instant + guest::kUptimeAtStart); }
 Instant from_uptime(uint64_t uptime) {
@@ -22,13 +25,17 @@ Instant from_uptime(uint64_t uptime) {
 }
 
 simclock_sectors sectors_in(ByteView payload) { return load<simclock_sectors>(payload.data()); }
+std::span<const simclock_buffer> buffers_in(ByteView payload) {
+  return {reinterpret_cast<const simclock_buffer*>(payload.data()), payload.size() / sizeof(simclock_buffer)};
+}
 
 }  // namespace
 
 Instant Board::now() const { return from_uptime(latest_.now); }
 // An idle kernel might not ask for hours, so it is woken to hear of a new setting.
 Instant Board::wanted() const {
-  const bool has_news = writeback_ != told_writeback_ || has_room_moved_ || disks_.has_untold_changes();
+  const bool has_news = writeback_ != told_writeback_ || has_drift_changed_ ||
+                        std::ranges::any_of(rooms_, &Room::has_moved) || disks_.has_untold_changes();
   return has_news ? now() : from_uptime(latest_.time);
 }
 
@@ -37,21 +44,23 @@ void Board::give_disks(const scenario::GuestSettings& settings, devices::DiskFau
   writeback_ = settings.disk.writeback;
 }
 
-void Board::change_disks(Instant at, const scenario::GuestSettings* settings) {
-  disks_.change(at, settings);
+void Board::change_disks(Instant at, const scenario::GuestSettings* settings, uint64_t salt) {
+  disks_.change(at, settings, salt);
   writeback_ = settings != nullptr ? settings->disk.writeback : kForever;
 }
 
 void Board::note_uplink_change(Instant at) {
-  if (room_at_ > at) {
-    const Instant room = uplink_.room_at(at, guest::world().scenario().network.mtu);
-    has_room_moved_ |= std::exchange(room_at_, room) != room;
+  for (size_t card = 0; card < uplinks_.size(); ++card) {
+    if (Room& room = rooms_[card]; room.at > at) {
+      const Instant then = uplinks_[card].room_at(at, guest::world().scenario().network.mtu);
+      room.has_moved |= std::exchange(room.at, then) != then;
+    }
   }
 }
 
 void Board::add_counts_to(guest::Report& report) const {
   report.system_calls += latest_.system_calls;
-  report.real_cpu += kernel_->cpu_time();
+  report.real_cpu += cpu_time();
   report.tcp_retransmits += latest_.tcp_retransmits;
   report.tcp_timeouts += latest_.tcp_timeouts;
   for (const auto& [is_due, warning] :
@@ -103,6 +112,27 @@ std::string Board::tear_writes(Instant at, const guest::Tear& tear) {
   return torn_files_->take_kept_sectors();
 }
 
+void Board::save(ByteSink& image) {
+  const machine::Machine::WorkerScope scope;
+  std::vector<simclock_buffer> unchanged;
+  kernel_->reply({.kind = SIMCLOCK_SAVE});
+  for (auto told = kernel_->receive(); told.request.kind != SIMCLOCK_ADVANCE; told = kernel_->receive()) {
+    ensure(told.request.kind == SIMCLOCK_UNCHANGED, "a VM's kernel did not stand still for its checkpoint");
+    std::ranges::copy(buffers_in(told.payload), std::back_inserter(unchanged));
+  }
+  image.write(bytes_of(cpu_time()));
+  kernel_->memory().save(image, unchanged);
+}
+
+void Board::restore(ByteSource& image, const VmFolder& folder) {
+  image.read(mutable_bytes_of(cpu_time_before_restore_));
+  std::ignore = kernel_.release();
+  kernel_ = folder.resume(image);
+  const simclock_request request = kernel_->receive().request;
+  ensure(request.kind == SIMCLOCK_ADVANCE && request.time == latest_.time && request.now == latest_.now,
+         "a VM's kernel did not go on from where it was saved");
+}
+
 void Board::order_unseen(Instant at, int64_t order, const std::function<bool()>& is_done) {
   constexpr Duration kPatience = 3h;
   is_unseen_ = holds_programs_ = true;
@@ -115,20 +145,56 @@ void Board::order_unseen(Instant at, int64_t order, const std::function<bool()>&
   }
 }
 
+// By its number. It is eth0 for a subnet that the guest is not on.
+size_t Board::card_for(Ipv4Address address) const {
+  static_assert(SIMCLOCK_MAX_CARDS == scenario::kMaxCardsOfGuest);
+  const scenario::Cards cards(guest::world().scenario());
+  return uplinks_.size() == 1 ? 0 : cards.number_of(cards.for_address(id_, address).value_or(id_));
+}
+
+bool Board::offer(Instant due, ByteView packet) {
+  return kernel_->link().offer({.due = to_uptime(due),
+                                .acts_at = to_uptime(due + guest::world().scenario().network.receive_delay),
+                                .card = static_cast<uint32_t>(card_for({ntohl(load<iphdr>(packet.data()).daddr)}))},
+                               packet);
+}
+
+void Board::describe_uplink() {
+  // A grant seldom sends many more packets than start in it.
+  constexpr uint32_t kStartsPastGrant = 16;
+  const auto [amount, is_in_packets] = uplinks_.front().limit();
+  const Backlog& waiting = uplinks_.front().waiting();
+  const uint64_t needed =
+      is_in_packets ? waiting.packets() + 1 : waiting.bytes() + guest::world().scenario().network.mtu;
+  simclock_uplink& told = kernel_->link().uplink();
+  told.spare_room = static_cast<int64_t>(std::min<uint64_t>(amount, INT64_MAX) - needed);
+  told.is_in_packets = is_in_packets ? 1 : 0;
+  told.count = told.passed = 0;
+  uint32_t past_grant = 0;
+  waiting.visit([&](Instant starts, uint32_t size) {
+    told.starts[told.count++] = {to_uptime(starts), told.is_in_packets != 0 ? 1 : size};
+    past_grant += starts >= grant_end_ ? 1 : 0;
+    return told.count < std::size(told.starts) && past_grant < kStartsPastGrant;
+  });
+}
+
 void Board::resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView payload) {
   told_writeback_ = writeback_;
-  const bool is_in_train = kind == SIMCLOCK_PACKET && kernel_prices_ && kernel_prices_->is_in_train(payload);
+  has_drift_changed_ = false;
+  grant_end_ = std::min(limit, at + kLongestSilence);
+  const auto moved_room = [&](size_t card) {
+    return std::exchange(rooms_[card].has_moved, false) ? to_uptime(std::max(rooms_[card].at, at)) : 0;
+  };
+  describe_uplink();
   kernel_->reply({.kind = kind,
                   .time = to_uptime(at),
-                  .free_until = to_uptime(std::min(limit, at + kLongestSilence)),
+                  .free_until = to_uptime(grant_end_),
                   .holds_programs = holds_programs_ ? 1U : 0U,
                   .counts_programs = prices_ ? 1U : 0U,
-                  .writeback = writeback_ == kForever ? 0 : static_cast<uint64_t>(writeback_.count()),
-                  .room_at = std::exchange(has_room_moved_, false) ? to_uptime(std::max(room_at_, at)) : 0,
+                  .writeback = writeback_ == kForever ? 0 : std::max<uint64_t>(writeback_.count(), 1),
+                  .room_at = {moved_room(0), moved_room(1), moved_room(2), moved_room(3)},
                   .has_disk_changed = disks_.has_untold_changes() ? 1U : 0U,
-                  .price = kind == SIMCLOCK_PACKET ? price_of(&scenario::Profile::packet_received, payload) : 0,
-                  .acts_at = to_uptime(last_packet_due_ + guest::world().scenario().network.receive_delay),
-                  .is_in_train = is_in_train ? 1U : 0U,
+                  .drift = drift_,
                   .prices = kernel_prices_ ? kernel_prices_->fixed() : simclock_prices{}},
                  payload);
   serve();
@@ -142,22 +208,36 @@ void Board::serve() {
     switch (request.kind) {
       case SIMCLOCK_ADVANCE:
         return;
-      case SIMCLOCK_SEND:
-        send(payload);
+      case SIMCLOCK_SEND: {
+        const simclock_reply_kind outcome = send(request.time, payload);
+        describe_uplink();
+        kernel_->reply({.kind = outcome, .time = to_uptime(rooms_[request.time].at)});
+        break;
+      }
+      case SIMCLOCK_SENT:
+        send(0, payload);
+        ensure(to_uptime(rooms_.front().at) == request.time, "a VM has mistaken when its uplink has room");
         break;
       case SIMCLOCK_CPUID:
         answer_cpuid(payload);
         break;
-      case SIMCLOCK_TRANSLATE:
-        kernel_->reply({.time = translator_->translate(load<simclock_code_page>(payload.data()))});
+      case SIMCLOCK_TRANSLATE: {
+        const machine::Machine::WorkerScope scope;
+        kernel_->reply(
+            {.time = Translator::of_worker().translate(load<simclock_code_page>(payload.data()), kernel_->serial())});
         break;
+      }
       case SIMCLOCK_TELLTALE:
         kernel_->reply({.time = tells_of_host(payload) ? 1U : 0U});
         break;
-      case SIMCLOCK_PRICE:
-        kernel_->reply({}, bytes_of(prices_.value().allow(request.time, load<simclock_spell>(payload.data()),
-                                                          *translator_, now())));
+      case SIMCLOCK_PRICE: {
+        kernel_->reply({},
+                       bytes_of(prices_.value().allow(request.time, load<simclock_spell>(payload.data()),
+                                                      kernel_->link().workspace(), Translator::of_worker(), now())));
+        const machine::Machine::WorkerScope scope;
+        Translator::of_worker().limit_observed();
         break;
+      }
       case SIMCLOCK_THREAD_ENDED:
         prices_.value().forget(request.time);
         break;
@@ -166,16 +246,14 @@ void Board::serve() {
                             prices_.value().surcharge(request.time, load<simclock_string>(payload.data())))});
         break;
       case SIMCLOCK_CALL:
-        kernel_->reply({.price = kernel_prices_.value().of_call(request.time)});
-        break;
-      case SIMCLOCK_LOOPED:
-        kernel_->reply({.price = kernel_prices_.value().of_looped(payload.front(), request.time)});
+        kernel_->reply({.time = kernel_prices_.value().of_call(request.time)});
         break;
       case SIMCLOCK_FILE_STATUS:
       case SIMCLOCK_FILE_LINK:
       case SIMCLOCK_FILE_LIST:
       case SIMCLOCK_FILE_OPEN:
       case SIMCLOCK_FILE_SPEND_WARMTH:
+      case SIMCLOCK_FILE_SHARE:
       case SIMCLOCK_FILE_READ: {
         const FileServer::Answer answer = files_.answer(request, payload);
         kernel_->reply({.time = static_cast<uint64_t>(answer.result)}, answer.payload);
@@ -206,10 +284,13 @@ void Board::serve() {
       case SIMCLOCK_NEXT_CORRUPTION:
         kernel_->reply({}, as_view(encode(listener_.next_corruption())));
         break;
-      case SIMCLOCK_DISK_WROTE:
       case SIMCLOCK_DISK_READ:
-      case SIMCLOCK_DISK_FAILED:
-        disks_.store().file().on_report(request, payload);
+        disks_.store().file().read_into(request.time, buffers_in(payload), kernel_->memory());
+        kernel_->reply({});
+        break;
+      case SIMCLOCK_DISK_WRITE:
+        disks_.store().file().write_from(request.time, buffers_in(payload), kernel_->memory());
+        kernel_->reply({});
         break;
       case SIMCLOCK_LAST_FILE:
       case SIMCLOCK_LAST_EXTENT:
@@ -230,6 +311,9 @@ void Board::serve() {
         break;
       case SIMCLOCK_WRITER_ENDED:
         listener_.on_writer_ended(now(), static_cast<int>(request.time), payload.front() != 0);
+        break;
+      case SIMCLOCK_ASSERTION:
+        listener_.on_assertion(now(), static_cast<int>(request.time >> 32), static_cast<int>(request.time), payload);
         break;
       case SIMCLOCK_FAMILY_ENDED:
         listener_.on_family_ended(static_cast<int>(request.time));
@@ -257,27 +341,35 @@ void Board::answer(const BoardDisks::Answer& of_disk) {
                   .has_seeks = of_disk.has_seeks ? 1U : 0U});
 }
 
-void Board::send(ByteView packet) {
-  const uint64_t price = price_of(&scenario::Profile::packet_sent, packet);
+simclock_reply_kind Board::send(size_t card, ByteView packet) {
+  ensure(card < uplinks_.size(), "a VM has sent by a card that it does not have");
+  devices::Uplink& uplink = uplinks_[card];
   auto parsed = kernel::parse_ip_packet(packet);
-  const auto destination = parsed ? guest::world().find(parsed->header.destination) : std::nullopt;
-  if (parsed && destination && *destination != id_ && !is_unseen_) {
+  const auto destination = parsed && card_for(parsed->header.destination) == card
+                               ? guest::world().find_peer(id_, parsed->header.destination)
+                               : std::nullopt;
+  const bool leaves = parsed && destination && !is_unseen_;
+  if (leaves) {
     Bytes marked;
-    if ((parsed->header.tos & kernel::kEcnBits) != 0 && uplink_.is_congested(now())) {
+    if ((parsed->header.tos & kernel::kEcnBits) != 0 && uplink.is_congested(now())) {
       parsed->header.tos |= kernel::kEcnBits;
       packet = marked = kernel::to_bytes(*parsed);
     }
-    listener_.on_packet(now(), uplink_.add(now(), packet.size()), packet);
+    listener_.on_packet(now(), uplink.add(now(), packet.size()), packet);
   }
-  room_at_ = uplink_.room_at(now(), guest::world().scenario().network.mtu);
-  kernel_->reply({.kind = parsed && !destination ? outcome_for_nobody(parsed->header.source, parsed->header.destination)
-                                                 : SIMCLOCK_GO,
-                  .time = to_uptime(room_at_),
-                  .price = price});
+  rooms_[card].at = uplink.room_at(now(), guest::world().scenario().network.mtu);
+  if (parsed && !destination && guest::world().find(parsed->header.destination) != id_) {
+    return outcome_for_nobody(card, parsed->header.source, parsed->header.destination);
+  }
+  return leaves ? SIMCLOCK_KNOWN_HOST : SIMCLOCK_GO;
 }
 
-simclock_reply_kind Board::outcome_for_nobody(Ipv4Address source, Ipv4Address destination) {
-  if (kernel::is_multicast(destination) || kernel::is_broadcast_for(source, destination)) {
+simclock_reply_kind Board::outcome_for_nobody(size_t card, Ipv4Address source, Ipv4Address destination) {
+  const scenario::Scenario& scenario = guest::world().scenario();
+  const scenario::Subnet* subnet =
+      card == 0 ? nullptr : &scenario.subnets[scenario::Cards(scenario).further_of(id_)[card - 1].subnet];
+  if (kernel::is_multicast(destination) || kernel::is_broadcast_for(source, destination) ||
+      (subnet != nullptr && destination.value == (subnet->first.value | ~subnet->mask()))) {
     has_sent_to_a_group_ = true;
     return SIMCLOCK_GO;
   }

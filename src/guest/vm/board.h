@@ -19,12 +19,16 @@ namespace simclock::vm {
 // The worker's side of a running kernel's devices. Between calls the kernel stands still, asking to move its clock.
 class Board {
  public:
+  // A VM reports this often even when it is given no limit, as at the end of the run.
+  static constexpr Duration kLongestSilence = 1ms;
+
   class Listener {
    public:
     virtual void on_packet(Instant sent, Instant departed, ByteView packet) = 0;
     virtual void on_output(Instant at, guest::OutputStream stream, ByteView text) = 0;
     virtual void on_writer(Instant at, const simclock_writer& writer) = 0;
     virtual void on_writer_ended(Instant at, int pid, bool is_by_signal) = 0;
+    virtual void on_assertion(Instant at, int family, int pid, ByteView bytes) = 0;
     virtual void on_family_ended(int pid) = 0;
     virtual void on_signal_spent(int pid, int signal) = 0;
     virtual void on_notice(Instant at, const InitNotice& notice, ByteView bytes) = 0;
@@ -35,30 +39,31 @@ class Board {
     ~Listener() = default;
   };
 
-  Board(VmFolder::Boot boot, GuestId id, devices::Uplink& uplink, Listener& listener)
+  Board(VmFolder::Boot boot, GuestId id, std::span<devices::Uplink> uplinks, Listener& listener)
       : kernel_(std::move(boot.kernel)),
-        translator_(std::move(boot.translator)),
         files_(std::move(boot.files)),
         disks_(std::move(boot.disks)),
         id_(id),
-        uplink_(uplink),
+        uplinks_(uplinks),
         listener_(listener) {}
 
   // Lets the kernel do all that it does before this instant, with no input.
   void boot_until(Instant instant);
   // Each puts the clock at `at`, and lets the kernel run on until it wants to reach `limit` or beyond.
   void advance(Instant at, Instant limit) { resume(SIMCLOCK_GO, at, limit); }
-  // The NIC got the packet at `due`, which is earlier if it had to keep it.
-  void deliver(Instant at, Instant limit, Instant due, ByteView packet) {
-    last_packet_due_ = due;
-    resume(SIMCLOCK_PACKET, at, limit, packet);
-  }
+  // The first of the packets on offer arrives at `at`.
+  void deliver(Instant at, Instant limit) { resume(SIMCLOCK_PACKET, at, limit); }
   // An order for init: see init/protocol.h.
   void order(Instant at, Instant limit, int64_t order) { resume(SIMCLOCK_ORDER, at, limit, bytes_of(order)); }
+  // For the next of those. The kernel takes each packet when it is due, or at once if the NIC had to keep it, as long
+  // as that is before the limit and it has memory. False if there is no room for this one.
+  bool offer(Instant due, ByteView packet);
+  // Gives how many it has taken.
+  size_t withdraw_offers() { return kernel_->link().withdraw_offers(); }
   // At the end of its boot.
   void give_disks(const scenario::GuestSettings& settings, devices::DiskFaultWatch& watch);
   // With no settings, they become sound and quick.
-  void change_disks(Instant at, const scenario::GuestSettings* settings);
+  void change_disks(Instant at, const scenario::GuestSettings* settings, uint64_t salt = 0);
   void note_uplink_change(Instant at);
   // Until this is called, programs run in place, where the host's CPU answers them.
   void count_programs(const scenario::Profile& profile, bool is_charged) {
@@ -66,6 +71,15 @@ class Board {
     if (is_charged) {
       kernel_prices_.emplace(profile);
     }
+  }
+  void set_speed(uint32_t thousandths) {
+    if (kernel_prices_) {
+      kernel_prices_->set_speed(thousandths);
+    }
+  }
+  void set_drift(const simclock_drift& drift) {
+    has_drift_changed_ |= std::memcmp(&drift_, &drift, sizeof drift) != 0;
+    drift_ = drift;
   }
   // From the next of those on, nothing but init runs.
   void hold_programs(bool holds) { holds_programs_ = holds; }
@@ -84,6 +98,10 @@ class Board {
   void order_unseen(Instant at, int64_t order, const std::function<bool()>& is_done);
   [[nodiscard]] bool is_unseen() const { return is_unseen_; }
 
+  // What the arena lacks. The KernelProcess that it points to after a restore was another worker's.
+  void save(ByteSink& image);
+  void restore(ByteSource& image, const VmFolder& folder);
+
   // Where the kernel's clock stands, and where it wants to move it.
   [[nodiscard]] Instant now() const;
   [[nodiscard]] Instant wanted() const;
@@ -98,31 +116,37 @@ class Board {
   [[nodiscard]] guest::Usage usage(Instant at) const;
 
  private:
+  struct Room {
+    Instant at = Instant::min();  // The kernel sends no packet by that card until then.
+    bool has_moved = false;
+  };
+
   void resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView payload = {});
+  [[nodiscard]] Duration cpu_time() const { return cpu_time_before_restore_ + kernel_->cpu_time(); }
   void serve();
   void answer(const BoardDisks::Answer& of_disk);
-  void send(ByteView packet);
-  simclock_reply_kind outcome_for_nobody(Ipv4Address source, Ipv4Address destination);
-  uint64_t price_of(scenario::Price price, ByteView packet) {
-    return kernel_prices_ ? kernel_prices_->of_packet(price, packet) : 0;
-  }
+  simclock_reply_kind send(size_t card, ByteView packet);
+  [[nodiscard]] size_t card_for(Ipv4Address address) const;
+  void describe_uplink();
+  simclock_reply_kind outcome_for_nobody(size_t card, Ipv4Address source, Ipv4Address destination);
   void answer_cpuid(ByteView registers);
 
   std::unique_ptr<KernelProcess> kernel_;
-  std::unique_ptr<Translator> translator_;
   FileServer files_;
   BoardDisks disks_;
   GuestId id_;
-  devices::Uplink& uplink_;
+  std::span<devices::Uplink> uplinks_;  // By card.
   Listener& listener_;
   simclock_request latest_{};
   std::optional<ThreadPrices> prices_;
   std::optional<KernelPrices> kernel_prices_;
-  Instant last_packet_due_;
+  Duration cpu_time_before_restore_{};
   Duration writeback_ = kForever;
   Duration told_writeback_ = kForever;
-  Instant room_at_ = Instant::min();  // The kernel sends no packet until then.
-  bool has_room_moved_ = false;
+  Instant grant_end_;
+  std::array<Room, SIMCLOCK_MAX_CARDS> rooms_;
+  simclock_drift drift_{};
+  bool has_drift_changed_ = false;
   bool holds_programs_ = false;
   bool is_unseen_ = false;
   bool has_sent_to_a_group_ = false;

@@ -3,7 +3,6 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 namespace simclock::vm {
@@ -12,6 +11,7 @@ namespace {
 using kernel::FileRange;
 
 constexpr uint64_t kSector = DiskFile::kSectorBytes;
+constexpr uint64_t kInAPage = DiskFile::kSectorsInAPage;
 
 FileRange range_of(const simclock_sectors& sectors) { return {sectors.first, sectors.first + sectors.count}; }
 
@@ -23,7 +23,7 @@ void DiskFaults::note_allocation(const simclock_sectors& sectors) {
   }
   // What was written there for an earlier owner is not to be undone.
   if (!writes_.empty()) {
-    writes_.push_back({.sectors = range_of(sectors), .saved_at = Instant::min()});
+    writes_.push_back({.sectors = range_of(sectors), .before = pages_logged_ * kInAPage, .saved_at = Instant::min()});
   }
   if (sectors.are_contents == 0) {
     of_files_ -= range_of(sectors);
@@ -34,14 +34,21 @@ void DiskFaults::note_allocation(const simclock_sectors& sectors) {
   disk_.erase(sectors.first, sectors.first + sectors.count);
 }
 
-void DiskFaults::note_write(const simclock_sectors& sectors, Instant now, Instant answered) {
+void DiskFaults::forget_saved_writes(Instant now) {
   while (!writes_.empty() && writes_.front().saved_at < now) {
     writes_.pop_front();
   }
+  earlier_.blocks().clear({0, writes_.empty() ? pages_logged_ : writes_.front().before / kInAPage});
+}
+
+void DiskFaults::note_write(const simclock_sectors& sectors, Instant now, Instant answered) {
+  forget_saved_writes(now);
   for (const FileRange& part : kernel::parts_in(of_files_, range_of(sectors))) {
-    writes_.push_back({part,
-                       disk_.is_blank(part.lower(), part.upper()) ? Bytes{} : disk_.read(part.lower(), part.upper()),
-                       answered, sectors.bypass_cache != 0 ? answered : kNever});
+    const auto pages = kernel::Pages::touched_by(part.lower() * kSector, boost::icl::length(part) * kSector);
+    earlier_.blocks().share(disk_.blocks(), pages, pages_logged_);
+    writes_.push_back({part, pages_logged_ * kInAPage + part.lower() % kInAPage, answered,
+                       sectors.bypass_cache != 0 ? answered : kNever});
+    pages_logged_ += pages.count();
   }
 }
 
@@ -58,7 +65,6 @@ void DiskFaults::follow(const devices::Retiming& retiming) {
 }
 
 kernel::FileRanges DiskFaults::tear(const std::optional<guest::Tear>& tear, Instant at) {
-  static constexpr std::array<uint8_t, kSector> kBlank{};
   kernel::FileRanges saved, kept;
   for (const Write& write : boost::adaptors::reverse(writes_)) {
     if (write.saved_at < at) {
@@ -67,11 +73,11 @@ kernel::FileRanges DiskFaults::tear(const std::optional<guest::Tear>& tear, Inst
     }
     for (const FileRange& part : kernel::gaps_in(saved, write.sectors)) {
       Bytes bytes = disk_.read(part.lower(), part.upper());
+      const uint64_t logged_at = write.before + (part.lower() - write.sectors.lower());
+      const Bytes earlier = earlier_.read(logged_at, logged_at + boost::icl::length(part));
       for (uint64_t sector = part.lower(); sector < part.upper(); ++sector) {
         const auto now = MutableByteView(bytes).subspan((sector - part.lower()) * kSector, kSector);
-        const ByteView before =
-            write.before.empty() ? ByteView(kBlank)
-                                 : ByteView(write.before).subspan((sector - write.sectors.lower()) * kSector, kSector);
+        const ByteView before = ByteView(earlier).subspan((sector - part.lower()) * kSector, kSector);
         if (!tear || !tear->keeps(sector)) {
           std::ranges::copy(before, now.begin());
         } else if (!std::ranges::equal(before, now)) {  // A request that is still queued has changed nothing yet.
@@ -82,20 +88,24 @@ kernel::FileRanges DiskFaults::tear(const std::optional<guest::Tear>& tear, Inst
     }
   }
   writes_.clear();
+  earlier_.blocks().clear(kernel::kAllBlocks);
   return kept;
 }
 
 void DiskFaults::flip(uint64_t bit) {
   const uint64_t sector = bit / 8 / kSector;
-  const auto flip_in = [&](Bytes& bytes, uint64_t first_sector) {
-    bytes[bit / 8 - first_sector * kSector] ^= 1 << bit % 8;
+  const auto flip_in = [&](DiskFile& file, uint64_t at) {
+    Bytes bytes = file.read(at, at + 1);
+    bytes[bit / 8 % kSector] ^= 1 << bit % 8;
+    file.write(at, bytes);
   };
-  Bytes bytes = disk_.read(sector, sector + 1);
-  flip_in(bytes, sector);
-  disk_.write(sector, bytes);
-  for (Write& write : writes_) {
-    if (!write.before.empty() && boost::icl::contains(write.sectors, sector)) {
-      flip_in(write.before, write.sectors.lower());
+  flip_in(disk_, sector);
+  for (const Write& write : writes_) {
+    const uint64_t logged_at = write.before + (sector - write.sectors.lower());
+    // A page that was blank held nothing to damage.
+    if (write.saved_at != Instant::min() && boost::icl::contains(write.sectors, sector) &&
+        earlier_.first_data(logged_at, logged_at + 1).first == logged_at) {
+      flip_in(earlier_, logged_at);
     }
   }
 }

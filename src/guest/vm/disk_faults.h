@@ -15,7 +15,7 @@ namespace simclock::vm {
 class DiskFaults {
  public:
   // It keeps nothing unless it `tears`.
-  DiskFaults(DiskFile& disk, bool tears) : disk_(disk), tears_(tears) {}
+  DiskFaults(GuestId guest, DiskFile& disk, bool tears) : disk_(disk), tears_(tears), earlier_(guest) {}
 
   // For a raw disk: any of them may be undone.
   void watch_all(kernel::FileRange sectors) { of_files_ += sectors; }
@@ -31,19 +31,25 @@ class DiskFaults {
   // none.
   kernel::FileRanges tear(const std::optional<guest::Tear>& tear, Instant at);
 
-  // `bit` is counted from the start of the host's file.
+  // `bit` is counted from the start of the first disk.
   void flip(uint64_t bit);
+
+  kernel::BlockList& blocks() { return earlier_.blocks(); }
 
  private:
   struct Write {
     kernel::FileRange sectors;
-    Bytes before;  // Empty if they were blank.
+    uint64_t before = 0;  // Where `earlier_` has what they held.
     Instant answered;
     Instant saved_at = kNever;
   };
 
+  void forget_saved_writes(Instant now);
+
   DiskFile& disk_;
   bool tears_;
+  DiskFile earlier_;  // A log of the pages that `writes_` have replaced.
+  uint64_t pages_logged_ = 0;
   kernel::FileRanges of_files_;
   std::deque<Write> writes_;  // From the oldest that may not have been saved.
 };

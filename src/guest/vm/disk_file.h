@@ -1,39 +1,36 @@
 #pragma once
 
-#include <filesystem>
+#include <span>
 #include <utility>
 
-#include "base/file_descriptor.h"
-#include "guest/kernel/files/storage/block_sums.h"
+#include "guest/kernel/files/storage/block_list.h"
 #include "guest/vm/linux/board/wire.h"
+#include "guest/vm/memory_file.h"
 
 namespace simclock::vm {
 
-// The host file that holds a VM's disks. The kernel reads and writes it, and tells the sum of each sector that it
-// moves.
+// Sectors without end, in the host's store of blocks. They begin blank.
 class DiskFile {
  public:
-  DiskFile(std::filesystem::path path, uint64_t bytes);
-
-  [[nodiscard]] const FileDescriptor& descriptor() const { return file_; }
-  // For the SIMCLOCK_DISK_ requests. It ends the worker if the host has failed, or has changed what was written.
-  void on_report(const simclock_request& request, ByteView sums);
-
-  // The worker's own uses, while the kernel stands still.
   static constexpr uint64_t kSectorBytes = 512;
-  [[nodiscard]] bool is_blank(uint64_t first_sector, uint64_t end_sector) const;
+  static constexpr uint64_t kSectorsInAPage = kernel::Pages::kBytesEach / kSectorBytes;
+
+  explicit DiskFile(GuestId guest) : blocks_(guest) {}
+
+  // For SIMCLOCK_DISK_READ and SIMCLOCK_DISK_WRITE.
+  void read_into(uint64_t sector, std::span<const simclock_buffer> buffers, const MemoryFile& memory) const;
+  void write_from(uint64_t sector, std::span<const simclock_buffer> buffers, const MemoryFile& memory);
+
   // The first run of whole pages that are not blank, within those sectors. Empty, and at their end, if there is none.
   [[nodiscard]] std::pair<uint64_t, uint64_t> first_data(uint64_t first_sector, uint64_t end_sector) const;
   [[nodiscard]] Bytes read(uint64_t first_sector, uint64_t end_sector) const;
-  void write(uint64_t sector, ByteView bytes);
+  void write(uint64_t sector, ByteView bytes) { blocks_.write(sector * kSectorBytes, bytes); }
   void erase(uint64_t first_sector, uint64_t end_sector);
 
- private:
-  void check(uint64_t sector, uint64_t sum) const;
+  kernel::BlockList& blocks() { return blocks_; }
 
-  std::filesystem::path path_;
-  FileDescriptor file_;
-  kernel::BlockSums sums_;  // By sector.
+ private:
+  kernel::BlockList blocks_;
 };
 
 }  // namespace simclock::vm

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "guest/world.h"
+
 namespace simclock::vm {
 namespace {
 
@@ -24,27 +26,31 @@ bool is_torn(const scenario::Guest& guest, size_t disk) {
   return guest.disk_numbered(disk).crash == scenario::Disk::Crash::kTorn;
 }
 
+bool may_lose_power(const scenario::Guest& guest) {
+  return guest::world().scenario().may_branch ||
+         std::ranges::count(guest.events, scenario::GuestEvent::Kind::kKill, &scenario::GuestEvent::kind) > 0;
+}
+
 }  // namespace
 
-DiskStore::DiskStore(const std::filesystem::path& path, const scenario::Guest& guest, bool may_lose_power)
-    : guest_(guest),
-      sectors_(lay_out_disks(guest)),
-      file_(path, sectors_.back().upper() * DiskFile::kSectorBytes),
-      are_blank_(guest.disk_count(), 1) {
-  for (size_t disk = 0; disk < guest.disk_count(); ++disk) {
-    faults_.emplace_back(file_, is_torn(guest, disk));
-    if (is_raw(guest, disk) && may_lose_power) {
+DiskStore::DiskStore(GuestId id)
+    : id_(id), sectors_(lay_out_disks(guest())), file_(id), are_blank_(guest().disk_count(), 1) {
+  for (size_t disk = 0; disk < guest().disk_count(); ++disk) {
+    faults_.emplace_back(id, file_, is_torn(guest(), disk));
+    if (is_raw(guest(), disk) && may_lose_power(guest())) {
       faults_.back().watch_all(sectors_[disk]);
     }
   }
 }
 
+const scenario::Guest& DiskStore::guest() const { return guest::world().scenario().guests[id_]; }
+
 std::string DiskStore::describe() const {
   std::string text;
   for (size_t disk = 0; disk < sectors_.size(); ++disk) {
-    text += fmt::format("{}:{}:{}:{:d}:{:d}", disk == 0 ? "sda" : "," + guest_.disks[disk - 1].device,
-                        sectors_[disk].lower(), boost::icl::length(sectors_[disk]), is_raw(guest_, disk),
-                        guest_.disk_numbered(disk).seek > 0ns);
+    text += fmt::format("{}:{}:{}:{:d}:{:d}", disk == 0 ? "sda" : "," + guest().disks[disk - 1].device,
+                        sectors_[disk].lower(), boost::icl::length(sectors_[disk]), is_raw(guest(), disk),
+                        guest().disk_numbered(disk).seek > 0ns);
   }
   return text;
 }
@@ -61,7 +67,7 @@ void DiskStore::empty(size_t disk) {
 kernel::FileRanges DiskStore::lose_power(const guest::Tear& tear, Instant at) {
   kernel::FileRanges kept;
   for (size_t disk = 0; disk < faults_.size(); ++disk) {
-    kept += faults_[disk].tear(is_torn(guest_, disk) ? std::optional(tear) : std::nullopt, at);
+    kept += faults_[disk].tear(is_torn(guest(), disk) ? std::optional(tear) : std::nullopt, at);
   }
   return kept;
 }
@@ -69,6 +75,26 @@ kernel::FileRanges DiskStore::lose_power(const guest::Tear& tear, Instant at) {
 void DiskStore::flip(uint64_t bit) {
   const auto disk = std::ranges::upper_bound(sectors_, bit / 8 / DiskFile::kSectorBytes, {}, &kernel::FileRange::upper);
   faults(disk - sectors_.begin()).flip(bit);
+}
+
+std::vector<kernel::BlockList*> DiskStore::block_lists() {
+  std::vector<kernel::BlockList*> lists{&file_.blocks()};
+  for (DiskFaults& faults : faults_) {
+    lists.push_back(&faults.blocks());
+  }
+  return lists;
+}
+
+void DiskStore::save(ByteSink& image) {
+  for (const kernel::BlockList* list : block_lists()) {
+    list->save(image, false);
+  }
+}
+
+void DiskStore::restore(ByteSource& image) {
+  for (kernel::BlockList* list : block_lists()) {
+    list->restore(image);
+  }
 }
 
 }  // namespace simclock::vm

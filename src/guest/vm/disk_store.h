@@ -1,6 +1,6 @@
 #pragma once
 
-#include <filesystem>
+#include <deque>
 #include <string>
 #include <vector>
 
@@ -12,10 +12,10 @@
 
 namespace simclock::vm {
 
-// What a VM's disks hold, from boot to boot. They lie one after another in one file of the host's.
+// What a VM's disks hold, from boot to boot. They lie one after another in one DiskFile.
 class DiskStore {
  public:
-  DiskStore(const std::filesystem::path& path, const scenario::Guest& guest, bool may_lose_power);
+  explicit DiskStore(GuestId id);
 
   DiskFile& file() { return file_; }
   DiskFaults& faults(size_t disk) { return faults_.at(disk); }
@@ -31,11 +31,17 @@ class DiskStore {
   // `bit` is counted from the start of the file.
   void flip(uint64_t bit);
 
+  void save(ByteSink& image);
+  void restore(ByteSource& image);
+
  private:
-  const scenario::Guest& guest_;
+  [[nodiscard]] const scenario::Guest& guest() const;
+  std::vector<kernel::BlockList*> block_lists();
+
+  GuestId id_;
   std::vector<kernel::FileRange> sectors_;
   DiskFile file_;
-  std::vector<DiskFaults> faults_;
+  std::deque<DiskFaults> faults_;
   std::vector<uint8_t> are_blank_;
 };
 

@@ -1,6 +1,7 @@
 #include "guest/vm/file_intake.h"
 
 #include <cstring>
+#include <utility>
 
 #include "base/content_id.h"
 #include "base/hash.h"
@@ -32,16 +33,33 @@ void FileIntake::on_notice(const InitNotice& notice, ByteView bytes) {
     return;
   } else if (notice.kind == Kind::kFileId && bytes.size() == sizeof(ContentId)) {
     const auto id = load<ContentId>(bytes.data());
-    if (id.size > guest::FileSink::kLargestUnshared && sink_.end_by_reference(id, guest::was_sent(id))) {
-      written_.reset();
+    if (const auto path = guest::path_of_sent(id)) {
+      twin_.emplace(id, *path);
     }
   } else if (notice.kind == Kind::kFileContents) {
-    sink_.contents(notice.value, bytes);
-    written_ = notice.value + bytes.size();
+    take_contents(notice.value, bytes);
   } else if (notice.kind == Kind::kFileEnd) {
-    sink_.end(notice.value);
-    written_.reset();
+    end_file(notice.value);
   }
+}
+
+void FileIntake::take_contents(uint64_t offset, ByteView bytes) {
+  if (twin_ && !twin_->goes_on_with(offset, bytes)) {
+    std::exchange(twin_, std::nullopt)->hand_over(sink_);
+  }
+  twin_ ? void() : sink_.contents(offset, bytes);
+  written_ = offset + bytes.size();
+}
+
+void FileIntake::end_file(uint64_t size) {
+  std::optional<SentTwin> twin = std::exchange(twin_, std::nullopt);
+  if (twin && size == twin->id().size && twin->goes_on_with(size, {})) {
+    sink_.end_as_sent(twin->id());
+  } else {
+    twin ? twin->hand_over(sink_) : void();
+    sink_.end(size);
+  }
+  written_.reset();
 }
 
 void FileIntake::on_failure(std::string_view reason) {
@@ -70,8 +88,7 @@ void FileIntake::go_to(uint32_t depth, std::string_view name) {
 
 void FileIntake::cut_short() {
   if (written_) {
-    sink_.end(*written_);
-    written_.reset();
+    end_file(*written_);
     cut_files_.push_back(path_);
   }
 }

@@ -7,6 +7,7 @@
 
 #include "guest/guest.h"
 #include "guest/vm/init/protocol.h"
+#include "guest/vm/sent_twin.h"
 
 namespace simclock::vm {
 
@@ -28,6 +29,8 @@ class FileIntake {
  private:
   void go_to(uint32_t depth, std::string_view name);
   void cut_short();
+  void take_contents(uint64_t offset, ByteView bytes);
+  void end_file(uint64_t size);
 
   guest::FileSink& sink_;
   std::string path_;
@@ -35,6 +38,7 @@ class FileIntake {
   std::unordered_set<uint64_t> begun_;  // Hashes of paths.
   std::optional<uint64_t> written_;     // While the sink has an entry open.
   std::optional<std::string> loss_;     // The first of this attempt.
+  std::optional<SentTwin> twin_;        // Of that entry, for as long as their bytes agree.
   std::vector<std::string> cut_files_;
   uint64_t notices_ = 0;
   bool is_attempt_over_ = false;

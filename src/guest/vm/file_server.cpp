@@ -5,12 +5,15 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <charconv>
 #include <filesystem>
 
 #include "base/hash.h"
 #include "base/serialize.h"
+#include "guest/vm/shared_files.h"
+#include "guest/world.h"
 
-extern "C" const uint8_t simclock_vm_init[], simclock_vm_init_end[];
+extern "C" const uint8_t simclock_vm_init[], simclock_vm_init_end[], simclock_voidstar_start[], simclock_voidstar_end[];
 
 namespace simclock::vm {
 namespace {
@@ -68,6 +71,9 @@ bool is_program(const Place& place) {
 }
 
 uint32_t marks_of_code(const Place& place) {
+  if (!place.source) {
+    return place.text.starts_with(ELFMAG) ? SIMCLOCK_FILE_MAPS_FREELY : 0;
+  }
   if (is_program(place)) {
     return SIMCLOCK_FILE_IS_PROGRAM | SIMCLOCK_FILE_MAPS_FREELY;
   }
@@ -82,16 +88,27 @@ uint32_t marks_of_data(const BootPlan& plan) {
   return plan.is_disk_blank() ? SIMCLOCK_FILE_IS_ON_DISK : SIMCLOCK_FILE_IS_ON_DISK | SIMCLOCK_FILE_BEGINS_COLD;
 }
 
+// Without what only the worker and the checks look at, which another run from the same state may change.
+std::string launch_of(const scenario::Process& process) {
+  return encode(scenario::Process{.program = process.program,
+                                  .arguments = process.arguments,
+                                  .environment = process.environment,
+                                  .role = process.role});
+}
+
 }  // namespace
 
-FileServer::FileServer(const BootPlan& plan, LowerTree tree, std::string kept_sectors)
-    : plan_(encode(plan)),
+FileServer::FileServer(const BootPlan& plan, GuestId id, scenario::Version version, LowerTree tree,
+                       std::string kept_sectors)
+    : id_(id),
+      version_(version),
+      plan_(encode(plan)),
       kept_sectors_(std::move(kept_sectors)),
       user_(plan.guest.user),
       marks_of_data_(marks_of_data(plan)),
       tree_(std::move(tree)) {}
 
-Result<Place> FileServer::find(std::string_view mount, const std::string& path) const {
+Result<Place> FileServer::find(std::string_view mount, const std::string& path) {
   if (mount == kLowerTree) {
     return tree_.find(path);
   }
@@ -101,7 +118,7 @@ Result<Place> FileServer::find(std::string_view mount, const std::string& path) 
   return mount == kHostBootFolder ? find_in_boot_folder(path.substr(1)) : Errno{ENOENT};
 }
 
-Result<Place> FileServer::find_in_boot_folder(std::string_view name) const {
+Result<Place> FileServer::find_in_boot_folder(std::string_view name) {
   if (name == kInitFile || name == kPlanFile) {
     return Place::holding(
         name == kPlanFile ? std::string_view(plan_) : as_text(ByteView(simclock_vm_init, simclock_vm_init_end)),
@@ -109,6 +126,14 @@ Result<Place> FileServer::find_in_boot_folder(std::string_view name) const {
   }
   if (name == kKeptSectorsFile) {
     return Place::holding(kept_sectors_, S_IFREG | 0400);
+  }
+  if (name == kSdkLibraryFile) {
+    return Place::holding(as_text(ByteView(simclock_voidstar_start, simclock_voidstar_end)), S_IFREG | 0755);
+  }
+  const auto& processes = guest::world().scenario().guests[id_].processes_in(version_);
+  if (size_t index = 0;
+      std::from_chars(name.begin(), name.end(), index).ec == std::errc{} && index < processes.size()) {
+    return Place::holding(launches_.try_emplace(index, launch_of(processes[index])).first->second, S_IFREG | 0400);
   }
   if (name.empty() || name == "dev" || name == kStagingFolder) {
     return Place::folder();
@@ -119,6 +144,9 @@ Result<Place> FileServer::find_in_boot_folder(std::string_view name) const {
 FileServer::Answer FileServer::answer(const simclock_request& request, ByteView payload) {
   if (request.kind == SIMCLOCK_FILE_READ) {
     return read(load<uint32_t>(payload.data()), request.time);
+  }
+  if (request.kind == SIMCLOCK_FILE_SHARE) {
+    return {SharedFiles::of_worker().share(opened_.at(load<uint32_t>(payload.data())), request.time)};
   }
   if (request.kind == SIMCLOCK_FILE_SPEND_WARMTH) {
     return spend_warmth(load<simclock_file_pages>(payload.data()));
@@ -164,7 +192,7 @@ Result<FileServer::Answer> FileServer::open(std::string_view path, const Place& 
   if (is_new) {
     opened_.push_back(place);
   }
-  return Answer{entry->second | (place.source ? marks_of_data_ | marks_of_code(place) : 0)};
+  return Answer{entry->second | (place.source ? marks_of_data_ : 0) | marks_of_code(place)};
 }
 
 FileServer::Answer FileServer::spend_warmth(const simclock_file_pages& pages) {
@@ -183,11 +211,7 @@ FileServer::Answer FileServer::read(uint32_t handle, uint64_t offset) const {
   const uint64_t size = place.facts.size;
   offset = std::min(offset, size);
   Bytes bytes(std::min<uint64_t>(size - offset, SIMCLOCK_MAX_PAYLOAD));
-  if (place.source) {
-    place.source->read(offset, bytes);
-  } else {
-    copy_bytes(as_view(place.text).subspan(offset, bytes.size()), bytes.data());
-  }
+  place.read(offset, bytes);
   return {0, std::move(bytes)};
 }
 

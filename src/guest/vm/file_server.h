@@ -20,20 +20,23 @@ class FileServer {
     Bytes payload;
   };
 
-  FileServer(const BootPlan& plan, LowerTree tree, std::string kept_sectors);
+  FileServer(const BootPlan& plan, GuestId id, scenario::Version version, LowerTree tree, std::string kept_sectors);
 
   // For the SIMCLOCK_FILE_ requests.
   Answer answer(const simclock_request& request, ByteView payload);
 
  private:
-  [[nodiscard]] Result<Place> find(std::string_view mount, const std::string& path) const;
-  [[nodiscard]] Result<Place> find_in_boot_folder(std::string_view name) const;
+  Result<Place> find(std::string_view mount, const std::string& path);
+  Result<Place> find_in_boot_folder(std::string_view name);
   Result<Answer> answer_about(const simclock_request& request, std::string_view asked);
   Answer spend_warmth(const simclock_file_pages& pages);
   Result<Answer> open(std::string_view path, const Place& place);
   [[nodiscard]] Answer read(uint32_t handle, uint64_t offset) const;
 
+  GuestId id_;
+  scenario::Version version_;
   std::string plan_;
+  std::map<size_t, std::string> launches_;  // Those that init has asked for.
   std::string kept_sectors_;
   scenario::User user_;
   uint32_t marks_of_data_;

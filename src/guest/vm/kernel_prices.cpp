@@ -2,8 +2,6 @@
 
 #include "guest/kernel/core/call_prices.h"
 #include "guest/kernel/core/scheduler.h"
-#include "guest/kernel/net/ip/ip_header.h"
-#include "guest/world.h"
 
 namespace simclock::vm {
 namespace {
@@ -37,25 +35,13 @@ KernelPrices::KernelPrices(const Profile& profile)
              .fork = count(profile.fork),
              .exec = count(profile.exec),
              .exit = count(profile.exit),
+             .packet_sent = count(profile.packet_sent),
+             .packet_received = count(profile.packet_received),
+             .packet_offloaded = count(profile.packet_offloaded),
+             .segments_in_a_train = Profile::kSegmentsInATrain,
              .longest_flood = count(kernel::Scheduler::kLongestFlood),
-             .flood_for_a_gap = kernel::Scheduler::kFloodForAGap},
-      packets_(guest::world().scenario().network.mtu) {}
+             .flood_for_a_gap = kernel::Scheduler::kFloodForAGap} {}
 
 uint64_t KernelPrices::of_call(uint64_t number) const { return count(profile_.*kernel::price_of_call(number)); }
-
-uint64_t KernelPrices::of_packet(scenario::Price price, ByteView packet) {
-  const auto parsed = kernel::parse_ip_packet(packet);
-  return count(packets_.of(profile_, price, parsed ? parsed->header.protocol : 0, packet.size()));
-}
-
-bool KernelPrices::is_in_train(ByteView packet) const {
-  const auto parsed = kernel::parse_ip_packet(packet);
-  return parsed && packets_.is_in_train(parsed->header.protocol, packet.size());
-}
-
-uint64_t KernelPrices::of_looped(uint8_t protocol, size_t size) {
-  const uint64_t sending = count(packets_.of(profile_, &Profile::packet_sent, protocol, size));
-  return sending + count(packets_.of(profile_, &Profile::packet_received, protocol, size));
-}
 
 }  // namespace simclock::vm

@@ -1,7 +1,5 @@
 #pragma once
 
-#include "base/bytes.h"
-#include "guest/kernel/core/packet_prices.h"
 #include "guest/vm/linux/board/wire.h"
 #include "scenario/profile.h"
 
@@ -13,15 +11,12 @@ class KernelPrices {
   explicit KernelPrices(const scenario::Profile& profile);
 
   [[nodiscard]] const simclock_prices& fixed() const { return fixed_; }
+  void set_speed(uint32_t thousandths) { fixed_.speed = thousandths; }
   [[nodiscard]] uint64_t of_call(uint64_t number) const;
-  uint64_t of_packet(scenario::Price price, ByteView packet);
-  [[nodiscard]] bool is_in_train(ByteView packet) const;
-  uint64_t of_looped(uint8_t protocol, size_t size);
 
  private:
-  const scenario::Profile& profile_;
+  scenario::Profile profile_;
   simclock_prices fixed_;
-  kernel::PacketPrices packets_;
 };
 
 }  // namespace simclock::vm

@@ -4,8 +4,6 @@
 #include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
-#include <sys/socket.h>
-#include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -16,6 +14,9 @@
 #include "base/child_process.h"
 #include "base/error.h"
 #include "guest/kernel/files/storage/host_io.h"
+#include "guest/machine/processes/spawning.h"
+#include "guest/vm/shared_files.h"
+#include "guest/vm/translation/translator.h"
 
 namespace simclock::vm {
 namespace {
@@ -31,26 +32,21 @@ void prepare_to_be_kernel() {
 }  // namespace
 
 KernelProcess::KernelProcess(const std::filesystem::path& kernel, const std::vector<std::string>& arguments,
-                             const std::filesystem::path& folder, const FileDescriptor& disk,
-                             const FileDescriptor& translations)
-    : console_(folder / "console") {
-  std::array<int, 2> ends{};
-  if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) {
-    throw_errno("make a VM's link");
-  }
-  link_ = FileDescriptor(ends[0]);
-  const FileDescriptor far_end(ends[1]);
-
+                             const std::filesystem::path& folder, std::unique_ptr<MemoryFile> memory)
+    : console_(folder / "console"), memory_(std::move(memory)) {
+  static uint64_t last_serial = 0;
+  serial_ = ++last_serial;
   const FileDescriptor nothing = FileDescriptor::open("/dev/null", O_RDWR);
   const FileDescriptor console = FileDescriptor::open(console_, O_WRONLY | O_CREAT | O_TRUNC);
   // A dead kernel's programs count against the host's limit on processes until someone waits for them.
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   pid_ = start_child({
       .arguments = arguments,
-      .descriptors = {nothing.get(), nothing.get(), console.get(), far_end.get(), disk.get(), translations.get()},
+      .descriptors = {nothing.get(), nothing.get(), console.get(), link_.file().get(), memory_->descriptor().get(),
+                      Translator::of_worker().file().get(), SharedFiles::of_worker().file().get()},
       .program = kernel,
       .folder = folder,
-      // Programs run in copies of the kernel's process that unmap its heap, where the host would write to an rseq area.
+      // The host would bring an rseq area up to date at each switch.
       .environment = {{"GLIBC_TUNABLES=glibc.pthread.rseq=0"}},
       .prepare = prepare_to_be_kernel,
   });
@@ -71,12 +67,11 @@ void KernelProcess::end_worker(const std::string& cause) const {
 
 KernelProcess::Message KernelProcess::receive() {
   while (true) {
-    const ssize_t size = recv(link_.get(), buffer_.data(), buffer_.size(), 0);
-    if (size >= static_cast<ssize_t>(sizeof(simclock_request))) {
-      return unless_last(
-          {load<simclock_request>(buffer_.data()), ByteView(buffer_).first(size).subspan(sizeof(simclock_request))});
+    if (const std::optional<Message> message = link_.receive()) {
+      return unless_last(*message);
     }
-    if (size >= 0 || errno != EINTR) {
+    // The first process ends when any of them does.
+    if (machine::spawning::has_died(pid_)) {
       end_worker("a VM's kernel was ended on this host" + last_words());
     }
   }
@@ -93,25 +88,17 @@ KernelProcess::Message KernelProcess::unless_last(const Message& message) const 
   return message;
 }
 
-void KernelProcess::reply(const simclock_reply& reply, ByteView payload) {
-  std::array<iovec, 2> parts{
-      {{const_cast<simclock_reply*>(&reply), sizeof reply}, {const_cast<uint8_t*>(payload.data()), payload.size()}}};
-  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-  // If the kernel has gone, the next receive() says why.
-  while (sendmsg(link_.get(), &message, MSG_NOSIGNAL) < 0 && errno == EINTR) {
-  }
-}
-
-// Each of the VM's programs is a host process in the kernel's group.
 Duration KernelProcess::cpu_time() const {
-  Duration total{};
-  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-    const auto pid = static_cast<pid_t>(std::strtol(entry.path().filename().c_str(), nullptr, 10));
+  const auto time_of = [](pid_t pid) {
     clockid_t clock{};
     timespec used{};
-    if (pid > 0 && getpgid(pid) == pid_ && clock_getcpuclockid(pid, &clock) == 0 && clock_gettime(clock, &used) == 0) {
-      total += std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec);
-    }
+    return clock_getcpuclockid(pid, &clock) == 0 && clock_gettime(clock, &used) == 0
+               ? std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec)
+               : 0ns;
+  };
+  Duration total{};
+  for (const pid_t pid : link_.host_processes()) {
+    total += time_of(pid);
   }
   return total;
 }

@@ -2,42 +2,38 @@
 
 #include <sys/types.h>
 
-#include <array>
 #include <filesystem>
-#include <stdexcept>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/time.h"
-#include "guest/vm/linux/board/wire.h"
+#include "guest/vm/link.h"
+#include "guest/vm/memory_file.h"
+#include "guest/vm/vm_failure.h"
 
 namespace simclock::vm {
 
-// The VM cannot go on, and would not on any host. That fails the run, but not the worker.
-class VmFailure : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
-
-// One boot of a guest kernel, as a process of the host. Destroying it cuts the power.
+// One boot of a guest kernel, as a process of the host. Destroying it cuts the power. Make it in a WorkerScope.
 class KernelProcess {
  public:
-  struct Message {
-    simclock_request request;
-    ByteView payload;  // Lasts until the next receive().
-  };
+  using Message = Link::Message;
 
   KernelProcess(const std::filesystem::path& kernel, const std::vector<std::string>& arguments,
-                const std::filesystem::path& folder, const FileDescriptor& disk, const FileDescriptor& translations);
+                const std::filesystem::path& folder, std::unique_ptr<MemoryFile> memory);
   KernelProcess(const KernelProcess&) = delete;
   KernelProcess& operator=(const KernelProcess&) = delete;
   ~KernelProcess();
 
   // Throws VmFailure if the guest has stopped its kernel. If the host has, it ends the worker.
   Message receive();
-  void reply(const simclock_reply& reply, ByteView payload = {});
-  // Of the kernel, and of the programs that still run.
+  void reply(const simclock_reply& reply, ByteView payload = {}) { link_.reply(reply, payload); }
+  Link& link() { return link_; }
+  [[nodiscard]] const MemoryFile& memory() const { return *memory_; }
+  // No other kernel of this worker has had it.
+  [[nodiscard]] uint64_t serial() const { return serial_; }
+  // Of the kernel and its programs.
   [[nodiscard]] Duration cpu_time() const;
 
  private:
@@ -47,9 +43,10 @@ class KernelProcess {
   [[nodiscard]] std::string last_words() const;
 
   std::filesystem::path console_;
-  FileDescriptor link_;
+  std::unique_ptr<MemoryFile> memory_;
+  Link link_;
   pid_t pid_ = 0;
-  std::array<uint8_t, sizeof(simclock_request) + SIMCLOCK_MAX_PAYLOAD> buffer_;
+  uint64_t serial_;
 };
 
 }  // namespace simclock::vm

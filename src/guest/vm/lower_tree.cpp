@@ -34,12 +34,21 @@ Place Place::holding(std::string_view text, uint32_t mode, const scenario::User&
   return {{mode, text.size(), owner.uid, owner.gid}, std::nullopt, text};
 }
 
+void Place::read(uint64_t offset, MutableByteView bytes) const {
+  if (source) {
+    source->read(offset, bytes);
+  } else {
+    copy_bytes(as_view(text).subspan(offset, bytes.size()), bytes.data());
+  }
+}
+
 LowerTree::LowerTree(GuestId id, Versions versions, std::map<std::string, std::string> etc_files)
     : root_(HostPath::root_of(id, versions.present)),
-      guest_(guest::world().scenario().guests[id]),
+      user_(guest::world().scenario().guests[id].user),
       etc_files_(std::move(etc_files)) {
-  const bool has_image = !guest_.image.empty();
-  const Place users_folder = Place::folder(0755, guest_.user);
+  const scenario::Guest& spec = guest::world().scenario().guests[id];
+  const bool has_image = !spec.image.empty();
+  const Place users_folder = Place::folder(0755, user_);
   for (const char* own : {"/dev", "/proc", "/sys", scenario::kBundleMount}) {
     put(own, Place::folder());
   }
@@ -53,7 +62,7 @@ LowerTree::LowerTree(GuestId id, Versions versions, std::map<std::string, std::s
     put("/run", Place::folder());
     // Init covers these, but would bring what the host has there back with a mount inside them.
     for (const char* own : {"/tmp", "/var/tmp", scenario::kWorkingFolder}) {
-      if (std::ranges::any_of(guest_.mounts, [&](const auto& mount) { return scenario::is_within(mount.path, own); })) {
+      if (std::ranges::any_of(spec.mounts, [&](const auto& mount) { return scenario::is_within(mount.path, own); })) {
         put(own, own == std::string_view(scenario::kWorkingFolder) ? users_folder : Place::folder(01777));
       }
     }
@@ -63,7 +72,7 @@ LowerTree::LowerTree(GuestId id, Versions versions, std::map<std::string, std::s
   } else if (!find("/tmp")) {
     put("/tmp", Place::folder(01777));
   }
-  for (const scenario::GuestMount& mount : guest_.mounts) {
+  for (const scenario::GuestMount& mount : spec.mounts) {
     if (mount.kind == Kind::kWhatIsThere) {
       if (!mount.follows_image() && versions.of_volumes != versions.present) {
         const HostPath present = std::exchange(root_, HostPath::root_of(id, versions.of_volumes));
@@ -74,18 +83,17 @@ LowerTree::LowerTree(GuestId id, Versions versions, std::map<std::string, std::s
       }
       put_unless_a_folder_is_there(mount.path, has_image ? Place::folder() : users_folder);
     } else if (mount.kind == Kind::kOfImage) {
-      const Result<Place> folder =
-          Place::of(HostPath::mounted_from_image(id, &mount - guest_.mounts.data()), guest_.user);
+      const Result<Place> folder = Place::of(HostPath::mounted_from_image(id, &mount - spec.mounts.data()), user_);
       put(mount.path, folder ? *folder : Place::folder());
     } else if (mount.kind != Kind::kSecondPlace) {
       put(mount.path, mount.kind == Kind::kBundled ? bundled(mount.source)
-                      : mount.kind == Kind::kText
-                          ? Place::holding(mount.source, S_IFREG | mount.permissions, guest_.user)
-                          : Place::folder(mount.permissions, guest_.user));
+                      : mount.kind == Kind::kText  ? Place::holding(mounted_texts_.emplace_back(mount.source),
+                                                                    S_IFREG | mount.permissions, user_)
+                                                   : Place::folder(mount.permissions, user_));
     }
   }
   // Init binds the first place over the second.
-  for (const scenario::GuestMount& mount : guest_.mounts) {
+  for (const scenario::GuestMount& mount : spec.mounts) {
     if (mount.kind == Kind::kSecondPlace) {
       if (!find(mount.source)) {
         put(mount.source, users_folder);
@@ -93,18 +101,18 @@ LowerTree::LowerTree(GuestId id, Versions versions, std::map<std::string, std::s
       put(mount.path, S_ISDIR(find(mount.source)->facts.mode) ? Place::folder() : Place::holding("", S_IFREG | 0644));
     }
   }
-  put_unless_a_folder_is_there(scenario::first_place_of(guest_, guest_.working_folder), users_folder);
+  put_unless_a_folder_is_there(scenario::first_place_of(spec, spec.working_folder), users_folder);
   // Without an image, the working folder is init's to fill.
   if (has_image) {
-    for (const scenario::GuestFile& file : guest_.files) {
-      put(scenario::first_place_of(guest_, fs::path(guest_.working_folder) / file.name), bundled(file.bundled),
+    for (const scenario::GuestFile& file : spec.files) {
+      put(scenario::first_place_of(spec, fs::path(spec.working_folder) / file.name), bundled(file.bundled),
           users_folder);
     }
   }
 }
 
 Place LowerTree::bundled(const std::string& name) const {
-  Result<Place> place = Place::of(HostPath::bundle() / name, guest_.user);
+  Result<Place> place = Place::of(HostPath::bundle() / name, user_);
   if (!place) {
     errno = place.error().code;
     kernel::host_failed("find the scenario's file", name);
@@ -139,7 +147,7 @@ Result<Place> LowerTree::find(std::string_view path) const {
       source = *source / path.substr(start, end - start);
     }
   }
-  return source ? Place::of(std::move(*source), guest_.user) : Errno{ENOENT};
+  return source ? Place::of(std::move(*source), user_) : Errno{ENOENT};
 }
 
 Result<std::vector<kernel::NameAndType>> LowerTree::list(const std::string& path) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <optional>
 #include <string>
@@ -17,6 +18,9 @@ struct Place {
   static Place folder(uint32_t permissions = 0755, const scenario::User& owner = scenario::User::root());
   // The text must outlive it.
   static Place holding(std::string_view text, uint32_t mode, const scenario::User& owner = scenario::User::root());
+
+  // Of a file, which has them all.
+  void read(uint64_t offset, MutableByteView bytes) const;
 
   kernel::HostPath::Facts facts;
   std::optional<kernel::HostPath> source;
@@ -47,8 +51,9 @@ class LowerTree {
   [[nodiscard]] Place bundled(const std::string& name) const;
 
   kernel::HostPath root_;
-  const scenario::Guest& guest_;
+  scenario::User user_;
   std::map<std::string, std::string> etc_files_;
+  std::list<std::string> mounted_texts_;
   std::map<std::string, Place, std::less<>> laid_over_;
 };
 

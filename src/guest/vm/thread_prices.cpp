@@ -43,8 +43,8 @@ Duration ThreadPrices::time_of(machine::Work work) const {
   return work / kPart * Duration(cycle_.count()) + Duration(work % kPart * cycle_.count() / kPart);
 }
 
-simclock_allowance ThreadPrices::allow(uint64_t thread, const simclock_spell& spell, const Translator& translator,
-                                       Instant now) {
+simclock_allowance ThreadPrices::allow(uint64_t thread, const simclock_spell& spell,
+                                       const simclock_workspace& workspace, const Translator& translator, Instant now) {
   auto& [sampler, sightings, strings, watched, is_in_long_burst] = threads_[thread];
   if (std::exchange(is_in_long_burst, false)) {
     return {.factor = sampler.factor(), .budget = budget_of(sampler, longest_burst_)};
@@ -55,7 +55,8 @@ simclock_allowance ThreadPrices::allow(uint64_t thread, const simclock_spell& sp
     watched.corrected += (spell.work_before_call + spell.work) * sampler.factor();
   }
   if (sampler.observer() != nullptr) {
-    translator.show_sightings(sightings, spell.sightings, *sampler.observer());
+    const auto room = std::span(workspace.sightings).subspan(SIMCLOCK_MAX_SIGHTINGS - sightings);
+    translator.show(room.first(std::min<size_t>(spell.sightings, room.size())), *sampler.observer());
   }
   // The kernel does not ask at each call, so those since the last allowance count as one.
   if (spell.call_place != 0) {

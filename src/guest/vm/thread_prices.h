@@ -18,7 +18,8 @@ class ThreadPrices {
   ThreadPrices(const scenario::Profile& profile, bool is_charged);
 
   // Answers SIMCLOCK_PRICE.
-  simclock_allowance allow(uint64_t thread, const simclock_spell& spell, const Translator& translator, Instant now);
+  simclock_allowance allow(uint64_t thread, const simclock_spell& spell, const simclock_workspace& workspace,
+                           const Translator& translator, Instant now);
   // Answers SIMCLOCK_STRING.
   machine::Work surcharge(uint64_t thread, const simclock_string& string);
   [[nodiscard]] Duration time_of(machine::Work work) const;

@@ -7,9 +7,12 @@
 #include "guest/guest.h"
 #include "guest/kernel/files/standard_files.h"
 #include "guest/kernel/files/storage/descriptor_cache.h"
+#include "guest/machine/machine.h"
 #include "guest/vm/init/protocol.h"
 #include "guest/vm/vm_guest.h"
 #include "guest/world.h"
+#include "scenario/cards.h"
+#include "scenario/vm_outlook.h"
 
 namespace simclock::vm {
 namespace {
@@ -51,6 +54,10 @@ std::string lines_of_guests(GuestId asker) {
       lines += names.empty() ? "" : fmt::format("{}\t{}\n", entry.addresses.front().text(), fmt::join(names, " "));
     };
     add_line(entry.names);
+    for (const auto& [name, address] : entry.cards) {
+      lines += fmt::format("{}\t{}\n", address.text(), name);
+      with_final_dots += fmt::format("{}\t{}.\n", address.text(), name);
+    }
     for (const auto& [network, names] : entry.scoped.networks) {
       for (const std::string& name : names) {
         add_line({name, guest::NameBook::with_network(name, network)});
@@ -80,36 +87,48 @@ std::map<std::string, std::string> etc_files(GuestId id, const scenario::Guest& 
           {"nsswitch.conf", fmt::format("passwd: files\ngroup: files\nhosts: files{}\n", has_server ? " dns" : "")}};
 }
 
+std::vector<FurtherCard> further_cards_of(GuestId guest) {
+  const scenario::Scenario& scenario = guest::world().scenario();
+  std::vector<FurtherCard> cards;
+  for (const scenario::Card& card : scenario::Cards(scenario).further_of(guest)) {
+    cards.push_back({card.address, scenario.subnets[card.subnet].mask()});
+  }
+  return cards;
+}
+
 // Guests can read the command line, and its length moves their memory, so it names nothing of this host's.
-std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t seed, const DiskStore& disks) {
+std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t seed, const DiskStore& disks,
+                                      size_t further_cards) {
   const Duration real_time_at_boot =
       std::chrono::seconds(guest::world().scenario().epoch_seconds) + guest.clock.offset - guest::kUptimeAtStart;
-  return {"linux",
-          fmt::format("mem={}K", guest.memory_bytes / 1024),
-          fmt::format("seed={}", seed),
-          "time-travel=inf-cpu",
-          fmt::format("time-travel-start={}", real_time_at_boot.count()),
-          "disks=" + disks.describe(),
-          fmt::format("mtu={}", guest::world().scenario().network.mtu),
-          "root=/dev/root",
-          "rootfstype=hostfs",
-          fmt::format("rootflags={}", kHostBootFolder),
-          fmt::format("init=/{}", kInitFile),
-          "uml_dir=.",
-          "umid=running",
-          "con=none",
-          "stderr=1",
-          "console=stderr",
-          "quiet"};
+  std::vector<std::string> words{"linux",
+                                 fmt::format("mem={}K", guest.memory_bytes / 1024),
+                                 fmt::format("seed={}", seed),
+                                 "time-travel=inf-cpu",
+                                 fmt::format("time-travel-start={}", real_time_at_boot.count()),
+                                 "disks=" + disks.describe(),
+                                 fmt::format("mtu={}", guest::world().scenario().network.mtu),
+                                 "root=/dev/root",
+                                 "rootfstype=hostfs",
+                                 fmt::format("rootflags={}", kHostBootFolder),
+                                 fmt::format("init=/{}", kInitFile),
+                                 "uml_dir=.",
+                                 "umid=running",
+                                 "con=none",
+                                 "stderr=1",
+                                 "console=stderr",
+                                 "quiet"};
+  if (guest.reports_assertions) {
+    words.emplace_back("assertions");
+  }
+  if (further_cards > 0) {
+    words.push_back(fmt::format("cards={}", 1 + further_cards));
+  }
+  return words;
 }
 
-bool ever_has_quota(const scenario::Guest& guest) {
-  return guest.cpu.quota_thousandths > 0 || std::ranges::any_of(guest.events, [](const scenario::GuestEvent& event) {
-           return event.changes_settings() && guest::world().scenario().changes[event.value].sets("cpu.quota");
-         });
-}
-
-// The plan's size moves init's memory and its clock, so it holds nothing that later events could change.
+// The plan's size moves init's memory and its clock, so it holds nothing that later events could change. Of the
+// processes it has only how many there are in `run`.
 scenario::Guest what_init_needs(const scenario::Guest& guest) {
   std::vector<scenario::GuestMount> mounts = guest.mounts;
   for (scenario::GuestMount& mount : mounts) {
@@ -121,7 +140,8 @@ scenario::Guest what_init_needs(const scenario::Guest& guest) {
   }
   return {.name = guest.name,
           .address = guest.address,
-          .processes = guest.processes,
+          .processes = std::vector<scenario::Process>(
+              std::ranges::count(guest.processes, scenario::Process::Role::kRun, &scenario::Process::role)),
           .working_folder = guest.working_folder,
           .files = guest.files,
           .cpu = {.quota_thousandths = guest.cpu.quota_thousandths, .period = guest.cpu.period},
@@ -132,36 +152,30 @@ scenario::Guest what_init_needs(const scenario::Guest& guest) {
           .sysctl = guest.sysctl,
           .readiness = guest.readiness,
           .hostname = guest.hostname,
+          .reports_assertions = guest.reports_assertions,
           .container = container,
           .disks = guest.disks};
 }
 
-bool may_lose_power(const scenario::Guest& guest) {
-  return std::ranges::count(guest.events, scenario::GuestEvent::Kind::kKill, &scenario::GuestEvent::kind) > 0;
+// `memory` is the size of a blank one, or else the image that it is saved in.
+template <class Memory>
+std::unique_ptr<KernelProcess> start_kernel(GuestId id, const std::vector<std::string>& arguments, Memory& memory) {
+  const machine::Machine::WorkerScope scope;
+  const int kernel = (kernel::HostPath::bundle() / guest::kBundledVmKernel).descriptor_for_mapping();
+  return std::make_unique<KernelProcess>(kernel::descriptor_cache::path_for_others(kernel), arguments,
+                                         empty_folder_for(id), std::make_unique<MemoryFile>(memory));
 }
 
 }  // namespace
 
 bool has_name_server(const scenario::Guest& guest) {
-  const auto changes_names = [](const scenario::GuestEvent& event) {
-    const auto is_of_names = [](const std::string& key) { return key.starts_with("dns."); };
-    return event.kind == scenario::GuestEvent::Kind::kMove ||
-           (event.changes_settings() &&
-            std::ranges::any_of(guest::world().scenario().changes[event.value].keys, is_of_names));
-  };
   return guest::world().presence().has_services() || guest.dns.latency > 0ns || guest.dns.errors > 0 ||
-         guest.dns.loss > 0 || std::ranges::any_of(guest.events, changes_names);
+         guest.dns.loss > 0 || scenario::outlook_of_vm(guest::world().scenario(), guest).do_names_change;
 }
-
-VmFolder::VmFolder(GuestId id)
-    : id_(id),
-      path_(empty_folder_for(id)),
-      disks_(path_ / "disk", guest::world().scenario().guests[id],
-             may_lose_power(guest::world().scenario().guests[id])) {}
 
 VmFolder::~VmFolder() {
   std::error_code ignored;
-  fs::remove_all(path_, ignored);
+  fs::remove_all(guest::world().scratch_folder_of(id_), ignored);
 }
 
 void VmFolder::renew(const scenario::Renewal& renewal, scenario::Version version) {
@@ -174,27 +188,26 @@ void VmFolder::renew(const scenario::Renewal& renewal, scenario::Version version
 
 VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, const kernel::NameServer::State& names, uint64_t seed,
                               BootPurpose purpose, std::string kept_sectors) {
-  fs::remove_all(path_ / "running");
-  const int kernel = (kernel::HostPath::bundle() / guest::kBundledVmKernel).descriptor_for_mapping();
   const std::string life = fmt::format("{} {}", guest.name, ++boots_);
-  const uint64_t names_fault_seed = Random(guest::world().scenario().fault_seed, "dns " + life).next();
+  const scenario::VmOutlook outlook = scenario::outlook_of_vm(guest::world().scenario(), guest);
+  const uint64_t names_fault_seed = Random(outlook.fault_seed_of_names, "dns " + life).next();
   std::vector<devices::DiskQueue> queues;
   for (size_t number = 0; number < guest.disk_count(); ++number) {
     const std::string name = number == 0 ? "disk" : "disk " + guest.disks[number - 1].name;
     queues.emplace_back(scenario::Disk{}, Random(seed, name), guest::FaultDice(fmt::format("{} {}", name, life)));
   }
-  auto translator = std::make_unique<Translator>();
-  return {std::make_unique<KernelProcess>(kernel::descriptor_cache::path_for_others(kernel),
-                                          command_line(guest, seed, disks_), path_, disks_.file().descriptor(),
-                                          translator->file()),
-          std::move(translator),
+  return {start_kernel(id_, command_line(guest, seed, disks_, further_cards_of(id_).size()), guest.memory_bytes),
           FileServer({what_init_needs(guest), disks_.take_which_are_blank(), purpose,
                       has_name_server(guest) ? std::optional(ServedNames{guest::world().names().entries(), names, seed,
                                                                          names_fault_seed, id_})
                                              : std::nullopt,
-                      ever_has_quota(guest)},
-                     LowerTree(id_, versions_, etc_files(id_, guest)), std::move(kept_sectors)),
+                      outlook.has_quota, further_cards_of(id_)},
+                     id_, versions_.present, LowerTree(id_, versions_, etc_files(id_, guest)), std::move(kept_sectors)),
           BoardDisks(disks_, queues)};
+}
+
+std::unique_ptr<KernelProcess> VmFolder::resume(ByteSource& image) const {
+  return start_kernel(id_, {"linux", SIMCLOCK_RESUME}, image);
 }
 
 }  // namespace simclock::vm

@@ -8,7 +8,6 @@
 #include "guest/vm/disk_store.h"
 #include "guest/vm/file_server.h"
 #include "guest/vm/kernel_process.h"
-#include "guest/vm/translation/translator.h"
 #include "scenario/scenario.h"
 
 namespace simclock::vm {
@@ -16,22 +15,21 @@ namespace simclock::vm {
 // If not, it has all names in /etc/hosts, and its programs are free to use port 53.
 bool has_name_server(const scenario::Guest& guest);
 
-// A VM's place on the host, which outlasts its boots: its disks, and its kernel's working folder.
+// What outlasts a VM's boots: its disks, and its kernel's working folder on the host.
 class VmFolder {
  public:
   struct Boot {
     std::unique_ptr<KernelProcess> kernel;
-    std::unique_ptr<Translator> translator;
     FileServer files;
     BoardDisks disks;
   };
 
-  explicit VmFolder(GuestId id);
+  explicit VmFolder(GuestId id) : id_(id), disks_(id) {}
   VmFolder(const VmFolder&) = delete;
   VmFolder& operator=(const VmFolder&) = delete;
   ~VmFolder();
 
-  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  DiskStore& disks() { return disks_; }
   // While the power is off. That disk becomes as it was at the start; 0 is the guest's own.
   void empty_disk(size_t number) { disks_.empty(number); }
   // For later boots.
@@ -39,10 +37,11 @@ class VmFolder {
   // `guest` holds the processes' times for this boot.
   Boot boot(const scenario::Guest& guest, const kernel::NameServer::State& names, uint64_t seed, BootPurpose purpose,
             std::string kept_sectors);
+  // A kernel that goes on from its saved memory.
+  [[nodiscard]] std::unique_ptr<KernelProcess> resume(ByteSource& image) const;
 
  private:
   GuestId id_;
-  std::filesystem::path path_;
   DiskStore disks_;
   uint64_t boots_ = 0;
   LowerTree::Versions versions_;

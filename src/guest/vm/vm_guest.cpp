@@ -1,24 +1,26 @@
 #include "guest/vm/vm_guest.h"
 
-#include <array>
 #include <cmath>
 #include <deque>
 #include <functional>
 
-#include "base/hash.h"
+#include "base/error.h"
 #include "base/task.h"
 #include "events/timeline.h"
 #include "guest/corruption_notes.h"
 #include "guest/guest.h"
 #include "guest/kernel/cpu/hidden_load.h"
+#include "guest/kernel/cpu/speed.h"
 #include "guest/kernel/net/ip/ip_header.h"
 #include "guest/kernel/services.h"
 #include "guest/vm/board.h"
+#include "guest/vm/drifting_clock.h"
 #include "guest/vm/file_intake.h"
-#include "guest/vm/input_log.h"
+#include "guest/vm/housing.h"
 #include "guest/vm/vm_folder.h"
 #include "guest/vm/vm_output.h"
 #include "guest/world.h"
+#include "scenario/cards.h"
 
 namespace simclock::vm {
 namespace {
@@ -29,7 +31,7 @@ using EventKind = scenario::GuestEvent::Kind;
 // A kernel that hands back nothing for this long, on a sound disk, never will.
 constexpr Duration kExportPatience = 1h;
 
-// For time that has been recorded already, or that lies past the end.
+// For time that lies past the end.
 class NoSink final : public guest::Sink {
   void transmit(Instant /*sent*/, Instant /*departed*/, ByteView /*packet*/) override {}
   void output(Instant /*at*/, OutputStream /*stream*/, ByteView /*text*/) override {}
@@ -37,21 +39,22 @@ class NoSink final : public guest::Sink {
   void failed(Instant /*at*/, std::string_view /*reason*/) override {}
 };
 
-class VmGuest final : public guest::Guest, private Board::Listener, private kernel::Services::Init {
+class VmGuest final : public HousedGuest, private Board::Listener, private kernel::Services::Init {
  public:
   explicit VmGuest(GuestId id)
       : id_(id),
-        spec_(guest::world().scenario().guests[id]),
-        random_(guest::world().scenario().seed, spec_.name),
-        settings_(spec_.first_settings()),
-        services_(*this, spec_),
-        uplink_(spec_.uplink()),
-        folder_(id),
-        log_(folder_.path() / "input") {}
+        random_(guest::world().scenario().seed, spec().name),
+        settings_(spec().first_settings()),
+        services_(*this, spec()),
+        folder_(id) {
+    const scenario::Cards cards(guest::world().scenario());
+    for (const scenario::CardId card : cards.all_of(id)) {
+      uplinks_.emplace_back(cards.uplink(card));
+    }
+  }
 
   Instant deliver(Instant due, ByteView packet) override {
     due = std::max(due, now_);
-    log_.add(due, packet);
     inbox_.push_back({due, Bytes(packet.begin(), packet.end())});
     return due;
   }
@@ -59,7 +62,9 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   guest::GrantResult run(Instant horizon, guest::Sink& sink) override {
     const Doing doing(Task::kVms);
     sink_ = &sink;
-    progress_.horizon = std::max(progress_.horizon, horizon);
+    if (std::exchange(is_just_restored_, false)) {
+      services_.foresee();
+    }
     try {
       while (next_wakeup() < horizon) {
         step(horizon);
@@ -71,12 +76,13 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
       power_off();
       has_failed_ = true;
     }
+    sink_ = &no_sink_;
     return {next_wakeup(), now_};
   }
 
   void note_picked(uint32_t pick) override { timeline_.note_picked(pick); }
   void note_void_move(uint32_t address, Instant at) override { timeline_.note_void_move(address, at); }
-  void note_cue(uint32_t cue, Instant at) override { timeline_.note_cue(spec_, cue, at); }
+  void note_cue(uint32_t cue, Instant at) override { timeline_.note_cue(spec(), cue, at); }
 
   void read_usage(Instant at, guest::Usage& usage) override {
     if (usage_at_boot_) {
@@ -87,51 +93,23 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   }
 
   void save(ByteSink& image) override {
-    image.write(bytes_of(Progress{progress_.horizon, fingerprint()}));
-    image.write(bytes_of(timeline_.picked_by().size()));
-    for (const scenario::PickId pick : timeline_.picked_by()) {
-      image.write(bytes_of(pick));
+    ensure(!is_over_, "a VM was to be saved after it had handed back its files");
+    folder_.disks().save(image);
+    if (board_) {
+      board_->save(image);
     }
-    const auto write_all = [&](const auto& notes) {
-      image.write(bytes_of(notes.size()));
-      for (const auto& [subject, at] : notes) {
-        image.write(bytes_of(subject));
-        image.write(bytes_of(at));
-      }
-    };
-    write_all(timeline_.cues());
-    write_all(timeline_.void_moves());
-    log_.save(image);
   }
 
-  void repeat(ByteSource& image) {
-    Progress saved;
-    image.read(mutable_bytes_of(saved));
-    size_t picks = 0;
-    image.read(mutable_bytes_of(picks));
-    for (scenario::PickId pick = 0; picks > 0; --picks) {
-      image.read(mutable_bytes_of(pick));
-      note_picked(pick);
+  void restore(ByteSource& image) override {
+    folder_.disks().restore(image);
+    if (board_) {
+      board_->restore(image, folder_);
     }
-    for (const auto note : {&Guest::note_cue, &Guest::note_void_move}) {
-      size_t left = 0;
-      image.read(mutable_bytes_of(left));
-      for (uint32_t subject = 0; left > 0; --left) {
-        Instant at;
-        image.read(mutable_bytes_of(subject));
-        image.read(mutable_bytes_of(at));
-        (this->*note)(subject, at);
-      }
-    }
-    InputLog::read(image, [&](Instant due, ByteView packet) {
-      run(std::min(due, saved.horizon), no_sink_);
-      deliver(due, packet);
-    });
-    run(saved.horizon, no_sink_);
-    if (fingerprint() != saved.digest) {
-      throw std::runtime_error(spec_.name + ": repeated from boot, this VM did something else than before");
-    }
+    timeline_.foresee(spec());
+    is_just_restored_ = true;
   }
+
+  guest::Prospect prospect() override { return {kStart, services_.is_at_rest()}; }
 
   // Ends the VM, since only its own kernel knows what its files hold. What that cannot give is read from the disk.
   void export_files(guest::FileSink& files) override {
@@ -140,7 +118,6 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     }
     report_ = report();
     is_over_ = true;
-    sink_ = &no_sink_;
     FileIntake& intake = intake_.emplace(files);
     if (board_) {
       attempt_export(intake, [&] {
@@ -150,7 +127,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     }
     if (!intake.has_all()) {
       attempt_export(intake, [&] {
-        power_on(spec_, BootPurpose::kExport);
+        power_on(spec(), BootPurpose::kExport);
         board_->boot_until(kStart - guest::kUptimeAtStart);
       });
     }
@@ -173,29 +150,18 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   }
 
  private:
-  struct Progress {
-    Instant horizon;
-    uint64_t digest = 0;  // Of all that the VM has sent and printed.
-  };
   struct Arrival {
     Instant due;
     Bytes packet;
   };
 
-  // A VM that is silent may still have gone another way.
-  [[nodiscard]] uint64_t fingerprint() const {
-    const std::array<uint64_t, 3> state = {has_failed_ ? 1U : 0U, board_ ? board_->system_calls() : 0,
-                                           board_ ? static_cast<uint64_t>(to_ns(board_->now())) : 0};
-    return hash64(bytes_of(state), progress_.digest);
-  }
-
-  [[nodiscard]] bool is_charged_for_computing() const { return spec_.cpu.model == scenario::Cpu::Model::kModelled; }
+  [[nodiscard]] bool is_charged_for_computing() const { return spec().cpu.model == scenario::Cpu::Model::kModelled; }
   [[nodiscard]] bool has_packet_to_take() const { return !ring_.empty() && board_->takes_packets(); }
   [[nodiscard]] bool has_order_to_give() const { return !orders_.empty() && unobeyed_ < SIMCLOCK_MAX_ORDERS; }
   [[nodiscard]] bool has_open_orders() const { return !orders_.empty() || unobeyed_ > 0; }
   [[nodiscard]] bool is_running() const { return board_ && !is_paused_; }
   [[nodiscard]] Instant next_event() const {
-    return !has_booted_ ? kStart : has_failed_ ? kNever : timeline_.next_at(spec_);
+    return !has_booted_ ? kStart : has_failed_ ? kNever : timeline_.next_at(spec());
   }
   [[nodiscard]] Instant next_input() const {
     const Instant arrival = is_running() && (has_packet_to_take() || has_order_to_give()) ? now_
@@ -234,23 +200,44 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
       orders_.pop_front();
       ++unobeyed_;
       board_->order(now_, limit_within(horizon), order);
-    } else if (is_running() && has_packet_to_take()) {
-      const Arrival arrival = std::move(ring_.front());
-      ring_.pop_front();
-      hidden_load_.note_packet();
-      board_->deliver(now_, limit_within(horizon), arrival.due, arrival.packet);
-    } else if (next_input() == now_) {
+    } else if (!inbox_.empty() && inbox_.front().due == now_) {
       if (board_) {
         ring_.push_back(std::move(inbox_.front()));
       }
       inbox_.pop_front();
     } else {
-      board_->advance(now_, limit_within(horizon));
+      run_with_packets(horizon);
     }
     if (board_) {
       now_ = std::max(now_, board_->now());
-      hidden_load_.add(now_, board_->computed() - computed_);
+      hidden_load_.add(now_, kernel::Speed(settings_.speed_thousandths).scale(board_->computed() - computed_));
       computed_ = board_->computed();
+    }
+  }
+
+  // Returns the limit, which comes sooner if the kernel cannot be offered all that is due before it.
+  Instant offer_packets(Instant limit) {
+    for (const std::deque<Arrival>* queue : {&ring_, &inbox_}) {
+      for (const Arrival& arrival : *queue) {
+        if (arrival.due >= limit && arrival.due > now_) {
+          return limit;
+        }
+        if (!board_->offer(arrival.due, arrival.packet)) {
+          return std::max(arrival.due, now_);
+        }
+      }
+    }
+    return limit;
+  }
+
+  void run_with_packets(Instant horizon) {
+    const Instant unbroken = std::min({horizon, next_event(), next_service(), now_ + Board::kLongestSilence});
+    const Instant limit =
+        board_->takes_packets() ? offer_packets(has_open_orders() ? now_ : unbroken) : limit_within(horizon);
+    has_packet_to_take() ? board_->deliver(now_, limit) : board_->advance(now_, limit);
+    for (size_t taken = board_->withdraw_offers(); taken > 0; --taken) {
+      (ring_.empty() ? inbox_ : ring_).pop_front();
+      hidden_load_.note_packet();
     }
   }
 
@@ -277,13 +264,23 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
         corruptions_.push_back(event.value);
         return board_ ? order(Order::Kind::kCorrupt) : corrupt_while_off();
       case EventKind::kRenew:
-        return renew(spec_.renewals[event.value]);
+        return renew(spec().renewals[event.value]);
+      case EventKind::kReseed:
+        return reseed(guest::world().scenario().reseed_of(event).salt);
       case EventKind::kMove:
         names_.note_move(guest::world().names(), {event.value});
         return order(Order::Kind::kMove, event.value);
       default:
         return;
     }
+  }
+
+  void reseed(uint64_t salt) {
+    random_.stir(salt);
+    if (board_) {
+      board_->change_disks(now_, &settings_, salt);
+    }
+    order(Order::Kind::kReseed, static_cast<uint32_t>(random_.next()));
   }
 
   // Its own kernel formats a blank disk. That is done at once, since the run may end before the next boot.
@@ -305,17 +302,17 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
       return disk.is_raw || disk.settings.crash == scenario::Disk::Crash::kTorn;
     };
     if (!board_ ||
-        (spec_.disk.crash != scenario::Disk::Crash::kTorn && std::ranges::none_of(spec_.disks, undoes_writes))) {
+        (spec().disk.crash != scenario::Disk::Crash::kTorn && std::ranges::none_of(spec().disks, undoes_writes))) {
       return;
     }
     board_->add_counts_to(report_);
-    std::string kept_sectors = board_->tear_writes(now_, {guest::world().scenario().fault_seed, spec_.name, now_});
+    std::string kept_sectors = board_->tear_writes(now_, {guest::world().scenario(), spec().name, now_});
     board_.reset();
     if (kept_sectors.empty()) {
       return;
     }
-    scenario::Guest timed = spec_;
-    timed.clock.offset = settings_.clock.offset + guest::kUptimeAtStart + (now_ - kStart);
+    scenario::Guest timed = spec();
+    timed.clock.offset = settings_.clock.offset + clock_.reading_at(now_);
     is_synced_ = false;
     power_on(timed, BootPurpose::kWriteKeptSectors, std::move(kept_sectors));
     board_->boot_until(kStart);
@@ -361,12 +358,15 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     const uint32_t quota_before = settings_.quota_thousandths;
     settings_ = timeline_.settings(guest::world().scenario(), id_);
     disk_faults_.follow(event, settings_);
-    uplink_.change(now_, settings_.uplink);
+    clock_.change(now_, settings_.clock.drift_ppb);
+    for (size_t card = 0; card < uplinks_.size(); ++card) {
+      uplinks_[card].change(now_, settings_.uplink_numbered(card));
+    }
     if (settings_.quota_thousandths != quota_before) {
       order(Order::Kind::kQuota, settings_.quota_thousandths);
     }
     names_.settings = settings_.dns;
-    if (has_name_server(spec_)) {
+    if (has_name_server(spec())) {
       order(Order::Kind::kNamesLatency, settings_.dns.latency / 1us);
       order(Order::Kind::kNamesErrors, std::lround(settings_.dns.errors * Order::kCertain));
       order(Order::Kind::kNamesLoss, std::lround(settings_.dns.loss * Order::kCertain));
@@ -374,6 +374,8 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     if (board_) {
       board_->change_disks(now_, &settings_);
       board_->note_uplink_change(now_);
+      board_->set_speed(settings_.speed_thousandths);
+      board_->set_drift(clock_.present());
     }
     if (board_ && settings_.clock.offset > offset_before) {
       orders_.push_back(order_to_step(settings_.clock.offset - offset_before));
@@ -381,19 +383,21 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   }
 
   void boot() {
-    scenario::Guest timed = spec_;
-    timed.processes = spec_.processes_in(timeline_.version());
+    scenario::Guest timed = spec();
     timed.clock = settings_.clock;
     timed.cpu.quota_thousandths = settings_.quota_thousandths;
     timed.address = names_.address_of(guest::world().names(), id_);
     is_ready_ = false;
     power_on(timed, BootPurpose::kRun);
+    board_->set_drift(clock_.for_boot_until(now_));
     board_->boot_until(now_);
+    board_->set_drift(clock_.present());
     if (!is_ready_) {
       throw VmFailure("it could not boot and copy its `files` in the time that it has before the run");
     }
     board_->give_disks(settings_, disk_faults_);
-    board_->count_programs(guest::world().scenario().profiles.at(spec_.cpu.profile), is_charged_for_computing());
+    board_->count_programs(guest::world().scenario().profiles.at(spec().cpu.profile), is_charged_for_computing());
+    board_->set_speed(settings_.speed_thousandths);
     computed_ = board_->computed();
     usage_at_boot_ = board_->usage(now_);
   }
@@ -407,7 +411,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
 
   void power_on(const scenario::Guest& guest, BootPurpose purpose, std::string kept_sectors = {}) {
     board_ = std::make_unique<Board>(folder_.boot(guest, names_, random_.next(), purpose, std::move(kept_sectors)), id_,
-                                     uplink_, static_cast<Listener&>(*this));
+                                     uplinks_, static_cast<Listener&>(*this));
   }
 
   void attempt_export(FileIntake& intake, const std::function<void()>& start) {
@@ -435,7 +439,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
       board_->add_counts_to(report_);
     }
     board_.reset();
-    uplink_.lose_power(now_);
+    std::ranges::for_each(uplinks_, [this](devices::Uplink& uplink) { uplink.lose_power(now_); });
     ring_.clear();
     orders_.clear();
     unobeyed_ = 0;
@@ -444,7 +448,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
     services_.power_off();
   }
 
-  [[nodiscard]] const scenario::Guest& spec() const override { return spec_; }
+  [[nodiscard]] const scenario::Guest& spec() const override { return guest::world().scenario().guests[id_]; }
   [[nodiscard]] const events::Timeline& timeline() const override { return timeline_; }
   [[nodiscard]] Instant now() const override {
     return board_ && !board_->is_unseen() ? std::max(now_, board_->now()) : now_;
@@ -468,22 +472,18 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   void fail(std::string_view reason) override { sink_->failed(now(), reason); }
 
   [[nodiscard]] size_t process_of(const InitNotice& notice) const {
-    if (notice.index >= spec_.processes.size()) {
+    if (notice.index >= spec().processes.size()) {
       throw VmFailure("a program wrote to /dev/simclock/control");
     }
     return notice.index;
   }
 
-  void on_packet(Instant sent, Instant departed, ByteView packet) override {
-    progress_.digest = hash64(packet, progress_.digest + to_ns(sent));
-    sink_->transmit(sent, departed, packet);
-  }
+  void on_packet(Instant sent, Instant departed, ByteView packet) override { sink_->transmit(sent, departed, packet); }
 
   void on_output(Instant at, OutputStream stream, ByteView text) override {
     if (board_ && board_->is_unseen()) {
       return;
     }
-    progress_.digest = hash64(text, progress_.digest + to_ns(at));
     output_.on_text(*sink_, std::max(at, now_), stream, text);
   }
 
@@ -493,6 +493,14 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
       return output_.on_writer(at, writer, events::kUnknownProcess, false);
     }
     output_.on_writer(at, writer, family->second, family->first != last_pids_[family->second]);
+  }
+
+  void on_assertion(Instant at, int family, int pid, ByteView bytes) override {
+    if (!board_->is_unseen()) {
+      const uint32_t process = families_.contains(family) ? families_[family] : events::kUnknownProcess;
+      sink_->note(std::max(at, now_),
+                  events::AssertionNote{process, static_cast<uint32_t>(pid), as_text(bytes)}.text());
+    }
   }
 
   void on_family_ended(int pid) override {
@@ -569,25 +577,23 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   }
 
   GuestId id_;
-  const scenario::Guest& spec_;
   Random random_;
   scenario::GuestSettings settings_;
-  kernel::NameServer::State names_{spec_.dns};
+  DriftingClock clock_{settings_.clock.drift_ppb};
+  kernel::NameServer::State names_{spec().dns};
   kernel::Services services_;
-  devices::Uplink uplink_;
+  std::vector<devices::Uplink> uplinks_;  // By card.
   VmFolder folder_;
-  InputLog log_;
   std::unique_ptr<Board> board_;  // While the power is on.
   std::deque<Arrival> inbox_;
   std::deque<Arrival> ring_;
   Instant now_;
-  Progress progress_;
   events::Timeline timeline_;
   std::deque<int64_t> orders_;        // They wait through a pause.
   int unobeyed_ = 0;                  // Of the orders that the kernel has.
   std::deque<uint32_t> corruptions_;  // That are not over, by their places in the scenario.
   guest::CorruptionNotes corruption_notes_{[this](std::string_view text) { note(text); }};
-  devices::DiskFaultWatch disk_faults_{spec_, [this](std::string_view text) { note(text); }};
+  devices::DiskFaultWatch disk_faults_{spec(), [this](std::string_view text) { note(text); }};
   guest::Report report_;  // Of earlier boots.
   guest::Usage usage_of_earlier_boots_;
   std::optional<guest::Usage> usage_at_boot_;  // Which takes none of the run's time. Nothing unless it is up.
@@ -605,6 +611,7 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
   std::map<uint32_t, int> last_pids_;  // The other way round, of each one's last life.
   bool has_failed_ = false;
   bool is_over_ = false;
+  bool is_just_restored_ = false;
 };
 
 }  // namespace
@@ -612,12 +619,10 @@ class VmGuest final : public guest::Guest, private Board::Listener, private kern
 
 namespace simclock::guest {
 
-std::unique_ptr<Guest> start_vm_guest(GuestId id) { return std::make_unique<vm::VmGuest>(id); }
-
-std::unique_ptr<Guest> restore_vm_guest(GuestId id, ByteSource& image) {
-  auto guest = std::make_unique<vm::VmGuest>(id);
-  guest->repeat(image);
-  return guest;
+std::unique_ptr<Guest> start_vm_guest(GuestId id, uint32_t slot) {
+  return vm::house(slot, [id] { return new vm::VmGuest(id); });
 }
+
+std::unique_ptr<Guest> restore_vm_guest(uint32_t slot, ByteSource& image) { return vm::rehouse(slot, image); }
 
 }  // namespace simclock::guest

@@ -10,8 +10,7 @@ namespace simclock::guest {
 // Where in the bundle the hosts find the guest kernel.
 inline constexpr const char* kBundledVmKernel = ".vm-kernel";
 
-std::unique_ptr<Guest> start_vm_guest(GuestId id);
-// Repeats the VM from its first boot. Throws if it then does something else than it did before.
-std::unique_ptr<Guest> restore_vm_guest(GuestId id, ByteSource& image);
+std::unique_ptr<Guest> start_vm_guest(GuestId id, uint32_t slot);
+std::unique_ptr<Guest> restore_vm_guest(uint32_t slot, ByteSource& image);
 
 }  // namespace simclock::guest

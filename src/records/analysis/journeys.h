@@ -25,7 +25,9 @@ struct Journey {
   bool turn_is_guessed = false;
 };
 
-// For the filter's packets, in the order in which they were sent. Needs the run's network.
-void for_each_journey(const SavedRun& run, const Filter& filter, const std::function<void(const Journey&)>& take);
+// For the filter's packets, in the order in which they were sent. Needs the run's network. Each core replays about so
+// many packets at a time, which changes no journey.
+void for_each_journey(const SavedRun& run, const Filter& filter, const std::function<void(const Journey&)>& take,
+                      size_t packets_in_a_stretch = 1 << 17);
 
 }  // namespace simclock::records

@@ -55,7 +55,16 @@ struct FileStep {
   uint32_t local = 0;
   Kind kind = Kind::kBegin;
   uint64_t number = 0;  // The mode, the offset or the size.
-  ByteView bytes;       // The path, the contents, or the 16 bytes of a ContentId's hash.
+  ByteView bytes;       // The path, the contents, or a FileReference.
+};
+
+// A file of the scenario has no number, and nor has any before kVersionWithFileNumbers.
+struct [[gnu::packed]] FileReference {
+  static constexpr size_t kBytesWithoutNumber = 2 * sizeof(uint64_t);
+
+  uint64_t low = 0;  // Of its ContentId.
+  uint64_t high = 0;
+  uint32_t number = 0;  // Among its guest's files, from 1.
 };
 
 // Use a new one for each segment.

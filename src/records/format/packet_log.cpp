@@ -7,7 +7,8 @@
 namespace simclock::records {
 namespace {
 
-// Room for a busy interval: all workers close one together, but a worker that drains midway holds up the rest.
+// Room for a busy interval: all workers close one together, but a worker that drains midway holds up the rest,
+// unless it has the time to spare.
 constexpr size_t kEntriesPerGuest = 512;
 constexpr size_t kLeastEntries = 1024;
 constexpr size_t kEntriesAhead = 4;
@@ -50,6 +51,18 @@ void PacketLog::sort_by_guest() {
   for (size_t at = 0; at < entries_.size(); ++at) {
     sorted_[ends_[locals_[at]]++] = &entries_[at];
   }
+  sorted_tail_bytes_ = tails_.size();
+}
+
+void PacketLog::forget_sorted() {
+  entries_.erase(entries_.begin(), entries_.begin() + std::ssize(sorted_));
+  locals_.erase(locals_.begin(), locals_.begin() + std::ssize(sorted_));
+  tails_.erase(tails_.begin(), tails_.begin() + static_cast<ptrdiff_t>(sorted_tail_bytes_));
+  for (Entry& entry : entries_) {
+    entry.tail_at -= entry.tail_size > 0 ? sorted_tail_bytes_ : 0;
+  }
+  sorted_.clear();
+  taken_ = 0;
 }
 
 }  // namespace simclock::records

@@ -38,36 +38,50 @@ class PacketLog {
     return ByteView(tails_).subspan(entry.tail_at, entry.tail_size);
   }
 
-  // Calls take(local, run) until the log is empty.
+  [[nodiscard]] bool is_filling_up() const {
+    return 2 * entries_.size() > capacity_ || 2 * tails_.size() > kMostTailBytes;
+  }
+
+  // Calls take(local, run) for the next run, of at most `longest` packets. The log must not be empty.
+  template <class Take>
+  void take_run(size_t longest, Take take) {
+    if (sorted_.empty()) {
+      sort_by_guest();
+    }
+    const uint32_t local = locals_[sorted_[taken_] - entries_.data()];
+    const Run run = Run(sorted_).subspan(taken_, std::min(longest, ends_[local] - taken_));
+    for (const Entry* entry : run) {
+      prefetch(*entry);
+    }
+    take(local, run);
+    taken_ += run.size();
+    if (taken_ == sorted_.size()) {
+      forget_sorted();
+    }
+  }
+
   template <class Take>
   void drain(Take take) {
-    sort_by_guest();
-    for (Run rest = sorted_; !rest.empty();) {
-      const uint32_t local = locals_[rest.front() - entries_.data()];
-      const Run run = rest.first(std::min(kLongestRun, ends_[local] - (sorted_.size() - rest.size())));
-      for (const Entry* entry : run) {
-        prefetch(*entry);
-      }
-      take(local, run);
-      rest = rest.subspan(run.size());
+    while (!entries_.empty()) {
+      take_run(kLongestRun, take);
     }
-    entries_.clear();
-    locals_.clear();
-    tails_.clear();
   }
 
  private:
   static constexpr size_t kMostTailBytes = 4 << 20;
 
   void sort_by_guest();
+  void forget_sorted();
 
   bool keep_payloads_;
   size_t capacity_;
   std::vector<Entry> entries_;
   std::vector<uint32_t> locals_;  // Apart, so that sorting does not fetch the entries.
   Bytes tails_;
-  std::vector<const Entry*> sorted_;
-  std::vector<size_t> ends_;  // Of each guest's part of `sorted_`.
+  std::vector<const Entry*> sorted_;  // The first entries, while they are being taken.
+  std::vector<size_t> ends_;          // Of each guest's part of `sorted_`.
+  size_t taken_ = 0;                  // Of `sorted_`.
+  size_t sorted_tail_bytes_ = 0;
 };
 
 }  // namespace simclock::records

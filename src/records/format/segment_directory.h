@@ -44,7 +44,10 @@ struct Block {
   uint64_t withheld = 0;
   uint32_t version = kSegmentVersion;  // Its segment's.
 
-  [[nodiscard]] bool is_empty() const { return count == 0 && more_kept == 0 && kept_and_lost == 0 && withheld == 0; }
+  // The empty output that breaks off a line has a hash and no bytes.
+  [[nodiscard]] bool is_empty() const {
+    return count == 0 && hash == 0 && more_kept == 0 && kept_and_lost == 0 && withheld == 0;
+  }
 
   // Of its records, in their order. Tally says what is in the digest.
   [[nodiscard]] uint64_t fingerprint(int64_t interval) const;

@@ -32,7 +32,9 @@ inline constexpr uint32_t kVersionWithTimedDrops = 9;
 inline constexpr uint32_t kVersionWithDisks = 10;
 // A port's sample has its longest wait, and the contents of guests' files stay on the hosts.
 inline constexpr uint32_t kVersionWithPeakWaits = 11;
-inline constexpr uint32_t kSegmentVersion = kVersionWithPeakWaits;
+// A file that a guest has left has a number, by which the hosts' catalogs know it.
+inline constexpr uint32_t kVersionWithFileNumbers = 12;
+inline constexpr uint32_t kSegmentVersion = kVersionWithFileNumbers;
 
 struct SegmentHeader {
   static constexpr std::array<char, 8> kMagic = {'S', 'I', 'M', 'C', 'L', 'O', 'C', 'K'};

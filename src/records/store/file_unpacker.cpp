@@ -12,7 +12,6 @@
 #include "base/deferred_signals.h"
 #include "base/error.h"
 #include "base/parallel.h"
-#include "guest/guest.h"
 #include "records/format/damaged_records.h"
 
 namespace simclock::records {
@@ -20,6 +19,7 @@ namespace {
 
 // A change to one hard link changes them all, so copies that take no more than this together are real ones.
 constexpr uint64_t kMostCopiedBytes = 8 << 20;
+constexpr uint64_t kLargestUnshared = 4096;
 constexpr uint32_t kWriteBits = S_IWUSR | S_IWGRP | S_IWOTH;
 constexpr size_t kFillingThreads = 8;
 
@@ -77,7 +77,7 @@ void FileUnpacker::add_contents(const LeftFile& file, uint64_t offset, ByteView 
 }
 
 void FileUnpacker::add(const LeftFile& file) {
-  const Place place{file.guest, file.path, file.mode};
+  const Place place{file.guest, file.path, file.mode, file.number};
   if (file.contents == LeftFile::Contents::kAsEarlier && !large_.contains(file.id)) {
     require(why_lost_.contains(file.id), "a file refers to contents that are not there");
     failure_ = why_lost_.at(file.id);
@@ -113,10 +113,10 @@ void FileUnpacker::add_regular(const LeftFile& file, const Place& place) {
   if (is_filled) {
     set_size(file_, large_.contains(file.id) ? 0 : file.id.size);
   }
-  if (file.id.size > guest::FileSink::kLargestUnshared || file.contents == LeftFile::Contents::kAsEarlier) {
-    large_.try_emplace(file.id, Equals{.is_filled = is_filled}).first->second.places.push_back(place);
+  if (file.id.size > kLargestUnshared || file.contents == LeftFile::Contents::kAsEarlier) {
+    large_.try_emplace(file.id, Namesakes{.is_filled = is_filled}).first->second.places.push_back(place);
   } else if (!is_filled) {
-    copy_(file.id, file_);
+    supply_.copy({file.guest, file.number, file.id}, file_);
   }
 }
 
@@ -126,17 +126,47 @@ void FileUnpacker::give_up(Cursor& cursor, const Place& place, const std::string
   missing_.push_back({place.guest, place.path, why});
 }
 
-void FileUnpacker::fill(Cursor& cursor, const ContentId& id, const Equals& equals) {
-  const auto failure = attempt([&] {
-    if (!equals.is_filled) {
-      cursor.remove(equals.places.front());  // Its mode may not let it be opened for writing.
-      copy_(id, cursor.create(equals.places.front()));
+std::vector<FileUnpacker::Equals> FileUnpacker::sort_by_location(const ContentId& id,
+                                                                 const std::vector<Place>& places) const {
+  std::vector<Equals> groups;
+  std::map<std::string, size_t> by_location;
+  for (const Place& place : places) {
+    const std::optional<std::string> location =
+        place.number == 0 || places.size() == 1 ? "" : supply_.locate({place.guest, place.number, id});
+    const size_t group = location ? by_location.try_emplace(*location, groups.size()).first->second : groups.size();
+    (group == groups.size() ? groups.emplace_back() : groups[group]).push_back(place);
+  }
+  return groups;
+}
+
+void FileUnpacker::fill(Cursor& cursor, const ContentId& id, const Namesakes& namesakes) {
+  std::vector<Equals> kinds;
+  for (Equals& group : sort_by_location(id, namesakes.places)) {
+    const Place& first = group.front();
+    const auto failure = attempt([&] {
+      if (!namesakes.is_filled) {
+        cursor.remove(first);  // Its mode may not let it be opened for writing.
+        supply_.copy({first.guest, first.number, id}, cursor.create(first));
+      }
+    });
+    if (failure) {
+      std::ranges::for_each(group, [&](const Place& place) { give_up(cursor, place, *failure); });
+      continue;
     }
-  });
-  if (failure) {
-    std::ranges::for_each(equals.places, [&](const Place& place) { give_up(cursor, place, *failure); });
-  } else if (equals.places.size() > 1) {
-    make_copies(cursor, id, equals.places);
+    const auto kind = std::ranges::find_if(kinds, [&](const Equals& earlier) {
+      const FileDescriptor model = cursor.locate(earlier.front()).open(O_RDONLY);
+      return have_same_bytes(model, cursor.locate(first).open(O_RDONLY), id.size);
+    });
+    if (kind == kinds.end()) {
+      kinds.push_back(std::move(group));
+    } else {
+      cursor.remove(first);  // Its room may be needed for the next.
+      cursor.create(first);
+      kind->insert(kind->end(), group.begin(), group.end());
+    }
+  }
+  for (const Equals& kind : kinds) {
+    kind.size() > 1 ? make_copies(cursor, id, kind) : void();
   }
 }
 
@@ -164,7 +194,7 @@ std::vector<FileUnpacker::Missing> FileUnpacker::finish() {
   return std::move(missing_);
 }
 
-void FileUnpacker::make_copies(Cursor& cursor, const ContentId& id, const std::vector<Place>& places) const {
+void FileUnpacker::make_copies(Cursor& cursor, const ContentId& id, const Equals& places) const {
   const FileDescriptor original = cursor.locate(places.front()).open(O_RDONLY);
   const bool may_link = id.size > kMostCopiedBytes / (places.size() - 1);
   std::map<uint32_t, const Place*> whole_by_mode{{places.front().mode, &places.front()}};

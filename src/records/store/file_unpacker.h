@@ -13,9 +13,21 @@
 
 namespace simclock::records {
 
-// Writes contents that the records only name into an empty file. Any thread may call it. Throws std::system_error if
-// that file cannot be written, and another std::runtime_error if no sound copy is to be had.
-using CopyFile = std::function<void(const ContentId& id, const FileDescriptor& into)>;
+// Contents that the records only name.
+struct WantedFile {
+  GuestId guest = 0;
+  uint32_t number = 0;  // As a LeftFile has it.
+  ContentId id;
+};
+
+// Any thread may call these.
+struct FileSupply {
+  // Into an empty file. Throws std::system_error if that cannot be written, and another std::runtime_error if no sound
+  // copy is to be had.
+  std::function<void(const WantedFile&, const FileDescriptor& into)> copy;
+  // For a file with a number. Two with one id and one answer have the same blocks. It gives nothing if it cannot tell.
+  std::function<std::optional<std::string>(const WantedFile&)> locate;
+};
 
 // Makes folders, regular files and symbolic links. Other kinds hold no data, and are left out.
 // An entry that cannot be had, or that this file system cannot hold, costs only itself. Trouble with the disk throws.
@@ -28,7 +40,7 @@ class FileUnpacker {
   };
   using RootOf = std::function<std::filesystem::path(GuestId)>;
 
-  FileUnpacker(RootOf root_of, CopyFile copy) : root_of_(std::move(root_of)), copy_(std::move(copy)) {}
+  FileUnpacker(RootOf root_of, FileSupply supply) : root_of_(std::move(root_of)), supply_(std::move(supply)) {}
 
   // As replay_files calls them.
   void add_contents(const LeftFile& file, uint64_t offset, ByteView bytes);
@@ -42,12 +54,14 @@ class FileUnpacker {
     GuestId guest = 0;
     std::string path;
     uint32_t mode = 0;
+    uint32_t number = 0;
   };
-  // Files with equal contents. Only the first is filled, and the others are made from it.
-  struct Equals {
+  // Files with one id. Of those that prove equal only the first is filled, and the others are made from it.
+  struct Namesakes {
     std::vector<Place> places;
     bool is_filled = false;
   };
+  using Equals = std::vector<Place>;
   // Stands in one guest's tree at a time.
   class Cursor {
    public:
@@ -64,17 +78,18 @@ class FileUnpacker {
 
   void add_regular(const LeftFile& file, const Place& place);
   void give_up(Cursor& cursor, const Place& place, const std::string& why);
-  void fill(Cursor& cursor, const ContentId& id, const Equals& equals);
-  void make_copies(Cursor& cursor, const ContentId& id, const std::vector<Place>& places) const;
+  [[nodiscard]] std::vector<Equals> sort_by_location(const ContentId& id, const std::vector<Place>& places) const;
+  void fill(Cursor& cursor, const ContentId& id, const Namesakes& namesakes);
+  void make_copies(Cursor& cursor, const ContentId& id, const Equals& places) const;
 
   RootOf root_of_;
-  CopyFile copy_;
+  FileSupply supply_;
   Cursor cursor_{root_of_};
   // Of the entry that is being added.
   FileDescriptor file_;
   std::optional<std::string> failure_;
 
-  std::map<ContentId, Equals> large_;
+  std::map<ContentId, Namesakes> large_;
   std::map<ContentId, std::string> why_lost_;  // Of contents in the records.
   std::mutex mutex_;
   std::vector<Missing> missing_;

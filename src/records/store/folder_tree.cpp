@@ -47,8 +47,8 @@ bool is_like(const EntryAt& found, const EntryAt& model, const struct stat& want
   if (!status || status->st_mode != wanted.st_mode || status->st_size != wanted.st_size) {
     return false;
   }
-  const auto id_of = [&](const EntryAt& file) { return content_id_of(file.open(O_RDONLY), wanted.st_size); };
-  return S_ISLNK(wanted.st_mode) ? target_of(found) == target_of(model) : id_of(found) == id_of(model);
+  return S_ISLNK(wanted.st_mode) ? target_of(found) == target_of(model)
+                                 : have_same_bytes(found.open(O_RDONLY), model.open(O_RDONLY), wanted.st_size);
 } catch (const std::system_error&) {
   return false;
 }

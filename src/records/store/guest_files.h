@@ -23,6 +23,7 @@ struct LeftFile {
   ContentId id;
   std::string link_target;
   Contents contents = Contents::kInRecords;
+  uint32_t number = 0;  // As a FileReference has it. Files without one are told apart by their ids alone.
 };
 
 using OnLeftFile = std::function<void(const LeftFile&)>;

@@ -1,5 +1,8 @@
 #include "records/store/json_list.h"
 
+#include <algorithm>
+#include <charconv>
+
 namespace simclock::records {
 namespace {
 
@@ -48,6 +51,23 @@ SplitJson split_off_list(std::string_view text, std::string_view key) {
   split.rest =
       has_at(text, at, ']') ? std::string(text.substr(0, list + 1)).append(text.substr(at)) : std::string(text);
   return split;
+}
+
+SplitNumbers split_off_numbers(std::string_view text, std::string_view key) {
+  const size_t list = value_of(text, key);
+  std::vector<uint32_t> numbers;
+  for (size_t at = list; has_at(text, at, numbers.empty() ? '[' : ',');) {
+    const std::string_view digits = text.substr(std::min(next_sign(text, at + 1), text.size()));
+    const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), numbers.emplace_back());
+    if (error != std::errc{}) {
+      break;
+    }
+    at = next_sign(text, end - text.data());
+    if (has_at(text, at, ']')) {
+      return {std::move(numbers), std::string(text.substr(0, list + 1)).append(text.substr(at))};
+    }
+  }
+  return {{}, std::string(text)};
 }
 
 std::string_view plain_text_in(std::string_view item, std::string_view key) {

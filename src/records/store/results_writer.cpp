@@ -229,7 +229,7 @@ struct ResultsWriter::State final : RecordVisitor {
 
   // Whatever needs room on the disk takes it before anything shows, so that guests/ and the manifest move on together.
   // After a power loss the manifest names only records that are there.
-  void show(Instant saved_until, const CopyFile* with_files = nullptr) {
+  void show(Instant saved_until, const FileSupply* with_files = nullptr) {
     if (failure) {
       std::rethrow_exception(failure);
     }
@@ -291,12 +291,12 @@ struct ResultsWriter::State final : RecordVisitor {
   }
 
   // Aside at first, so that a full disk leaves no guest with half its files, and takes none that it had.
-  void unpack_aside(const CopyFile& copy) {
+  void unpack_aside(const FileSupply& supply) {
     for_each_of_many(guests.size(), [this](GuestId guest) {
       remove_tree(aside(guest));
       anchored::create_directories(aside(guest));
     });
-    FileUnpacker unpacker(std::bind_front(&State::aside, this), copy);
+    FileUnpacker unpacker(std::bind_front(&State::aside, this), supply);
     FileChoice(folder(), manifest, keeps)
         .replay_copied(std::bind_front(&FileUnpacker::add, &unpacker),
                        std::bind_front(&FileUnpacker::add_contents, &unpacker));
@@ -493,7 +493,7 @@ Instant ResultsWriter::publish(Instant saved_until) {
   return state_->shown_until;
 }
 
-void ResultsWriter::finish(Instant end, const CopyFile& copy) {
+void ResultsWriter::finish(Instant end, const FileSupply& supply) {
   const std::vector<Instant> covered_until = state_->covered_until(kNever);
   for (GuestId guest = 0; guest < state_->guests.size(); ++guest) {
     if (const Instant covered = covered_until[guest]; covered != kNever) {
@@ -502,7 +502,7 @@ void ResultsWriter::finish(Instant end, const CopyFile& copy) {
   }
   state_->final_end = std::min(state_->final_end, end);
   state_->manifest.complete = true;
-  state_->show(kNever, &copy);
+  state_->show(kNever, &supply);
 }
 
 void ResultsWriter::note_failed_sync(std::exception_ptr failure) { state_->failure = std::move(failure); }

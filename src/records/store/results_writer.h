@@ -74,7 +74,7 @@ class ResultsWriter {
 
   // The run reached its end, and every worker's last segment has been added. Shows the rest, with those of the guests'
   // files that are chosen for the folder. Throws DamagedRecords if segments are missing.
-  void finish(Instant end, const CopyFile& copy = {});
+  void finish(Instant end, const FileSupply& supply = {});
 
   // After finish: a sentence for each of the guests' files that could not be had, or that the file system cannot hold.
   [[nodiscard]] const std::vector<std::string>& missing_files() const;

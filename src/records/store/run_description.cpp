@@ -23,9 +23,6 @@ constexpr std::array kTraceLevels = {"off", "headers", "full"};
 // In the order of scenario::Sign::Kind.
 constexpr std::array kSignNames = {"started", "ready", "completed", "printed", "ended", "checked"};
 
-// In the order of scenario::Metric::Reduction.
-constexpr std::array kReductions = {"last", "first", "min", "max", "sum", "mean", "median", "p90", "p99", "count"};
-
 template <class Enum, class Names>
 Enum from_name(const Json& name, const Names& names) {
   const auto found = std::find(names.begin(), names.end(), name.get<std::string>());
@@ -33,10 +30,12 @@ Enum from_name(const Json& name, const Names& names) {
   return static_cast<Enum>(found - names.begin());
 }
 
-uint32_t index_from(const Json& number, size_t count) {
-  require(number.get<uint64_t>() < count, "it refers to something that is not there");
+uint32_t index_below(uint64_t number, size_t count) {
+  require(number < count, "it refers to something that is not there");
   return number;
 }
+
+uint32_t index_from(const Json& number, size_t count) { return index_below(number.get<uint64_t>(), count); }
 
 void add_cue(scenario::Cued cued, Json& json) {
   if (cued) {
@@ -203,6 +202,8 @@ scenario::Guest guest_from(const Json& json, const Scenario& run) {
       guest.renewals.push_back({.text = event.at("text")});
     }
     require(kind != Kind::kCorrupt || guest.events.back().value < run.corruptions.size(), "a corruption is not there");
+    require(kind != Kind::kReseed || guest.events.back().cued || guest.events.back().value < run.reseeds.size(),
+            "a reseed is not there");
   }
   for (const Json& address : json.value("later_addresses", Json::array())) {
     guest.later_addresses.push_back({inet_network(address.get<std::string>().c_str())});
@@ -322,10 +323,14 @@ Json network_json(const Network& network) {
   return json;
 }
 
-Network network_from(const Json& json, const Scenario& run) {
+Network network_from(const std::string& text, const Scenario& run) {
+  const auto [links, rest] = split_off_numbers(text, "links");
+  const Json json = parse_versioned(rest);
+  require(json.at("links") == Json::array() && links.size() % 3 == 0, "its links are no list of three numbers each");
   Network network{.routers = json.at("routers")};
   const size_t routers = network.routers.size();
-  require(std::ranges::all_of(run.guests, [&](const auto& guest) { return guest.router < routers; }),
+  const auto has_router = [&](const auto& each) { return each.router < routers; };
+  require(std::ranges::all_of(run.guests, has_router) && std::ranges::all_of(run.cards, has_router),
           "a guest's router is not there");
   for (const scenario::Occurrence& occurrence : run.occurrences) {
     require(std::ranges::all_of(occurrence.router_change.routers, [&](uint32_t router) { return router < routers; }),
@@ -346,19 +351,19 @@ Network network_from(const Json& json, const Scenario& run) {
                                   instant_from(load.at("until_ns")),
                                   {load.at("bits_per_second")}});
     if (load.contains("spacers")) {
-      network.background.back().spacers = indexes_from(load.at("spacers"), json.at("links").size() / 3 * 2);
+      network.background.back().spacers = indexes_from(load.at("spacers"), links.size() / 3 * 2);
     }
     if (load.contains("spaced_by")) {
-      network.background.back().spaced_by = index_from(load.at("spaced_by"), json.at("links").size() / 3 * 2);
+      network.background.back().spaced_by = index_from(load.at("spaced_by"), links.size() / 3 * 2);
     }
     if (load.contains("came_from")) {
-      network.background.back().came_from = index_from(load.at("came_from"), json.at("links").size() / 3 * 2);
+      network.background.back().came_from = index_from(load.at("came_from"), links.size() / 3 * 2);
     }
   }
-  const Json& links = json.at("links");
+  network.links.reserve(links.size() / 3);
   for (size_t at = 0; at < links.size(); at += 3) {
-    network.links.push_back({index_from(links.at(at), routers), index_from(links.at(at + 1), routers),
-                             index_from(links.at(at + 2), network.specs.size())});
+    network.links.push_back({index_below(links[at], routers), index_below(links[at + 1], routers),
+                             index_below(links[at + 2], network.specs.size())});
   }
   for (const Json& change : json.at("changes")) {
     network.changes.push_back({instant_from(change.at("at_ns")), index_from(change.at("link"), network.links.size()),
@@ -415,12 +420,18 @@ void add_picks_and_changes(const Scenario& scenario, Json& json) {
   for (const scenario::Corruption& corruption : scenario.corruptions) {
     json["corruptions"].push_back({{"files", corruption.files}, {"bits", corruption.bits}});
   }
+  for (const scenario::Reseed& reseed : scenario.reseeds) {
+    json["reseeds"].push_back({{"at_ns", to_ns(reseed.at)}, {"seed", reseed.seed}, {"salt", reseed.salt}});
+  }
   for (const scenario::Occurrence& occurrence : scenario.occurrences) {
     json["occurrences"].push_back({{"at_ns", to_ns(occurrence.at)},
                                    {"action", occurrence.action},
                                    {"picks", occurrence.picks},
                                    {"held_already", occurrence.held_already}});
     add_cue(occurrence.cued, json["occurrences"].back());
+    if (occurrence.is_optional) {
+      json["occurrences"].back()["optional"] = true;
+    }
     if (const scenario::RouterChange& change = occurrence.router_change; !change.routers.empty()) {
       json["occurrences"].back().update({{"routers", change.routers}, {"down", change.down}});
       if (change.length != kForever) {
@@ -433,6 +444,10 @@ void add_picks_and_changes(const Scenario& scenario, Json& json) {
                                {"keys", change.keys},
                                {"downlink", to_json(change.values.downlink)},
                                {"uplink", to_json(change.values.uplink)}});
+    for (const auto& [subnet, downlink, uplink] : change.values.cards) {
+      json["changes"].back()["cards"].push_back(
+          {{"subnet", subnet}, {"downlink", to_json(downlink)}, {"uplink", to_json(uplink)}});
+    }
   }
 }
 
@@ -452,6 +467,10 @@ void read_picks_and_changes(const Json& json, size_t guests, Scenario& run) {
   for (const Json& corruption : json.value("corruptions", Json::array())) {
     run.corruptions.push_back({corruption.at("files"), corruption.at("bits")});
   }
+  for (const Json& reseed : json.value("reseeds", Json::array())) {
+    run.reseeds.push_back({instant_from(reseed.at("at_ns")), reseed.at("seed"), reseed.at("salt")});
+  }
+  require(std::ranges::is_sorted(run.reseeds, {}, &scenario::Reseed::at), "its reseeds are out of order");
   for (const Json& pick : json.value("picks", Json::array())) {
     run.picks.push_back(
         {instant_from(pick.at("at_ns")), index_from(pick.at("watch"), run.watches.size()), cued_from(pick, run)});
@@ -464,6 +483,7 @@ void read_picks_and_changes(const Json& json, size_t guests, Scenario& run) {
     run.occurrences.push_back({instant_from(occurrence.at("at_ns")), cued_from(occurrence, run),
                                occurrence.at("action"), indexes_from(occurrence.at("picks"), run.picks.size()),
                                indexes_from(occurrence.at("held_already"), guests)});
+    run.occurrences.back().is_optional = occurrence.value("optional", false);
     if (occurrence.contains("routers")) {
       run.occurrences.back().router_change = {
           occurrence.at("routers"), occurrence.at("down"),
@@ -474,7 +494,71 @@ void read_picks_and_changes(const Json& json, size_t guests, Scenario& run) {
     run.changes.push_back({change.at("keys"),
                            {.downlink = spec_from(change.at("downlink")), .uplink = spec_from(change.at("uplink"))},
                            change.at("text")});
+    for (const Json& card : change.value("cards", Json::array())) {
+      run.changes.back().values.cards.push_back({index_from(card.at("subnet"), run.subnets.size()),
+                                                 spec_from(card.at("downlink")), spec_from(card.at("uplink"))});
+    }
   }
+}
+
+void add_cards(const Scenario& scenario, Json& json) {
+  for (const scenario::Subnet& subnet : scenario.subnets) {
+    json["subnets"].push_back(
+        {{"name", subnet.name}, {"address", subnet.first.text()}, {"prefix_bits", subnet.prefix_bits}});
+  }
+  for (const scenario::Card& card : scenario.cards) {
+    Json& entry = json["cards"].emplace_back(Json{{"guest", card.guest},
+                                                  {"subnet", card.subnet},
+                                                  {"name", card.name},
+                                                  {"address", card.address.text()},
+                                                  {"router", card.router},
+                                                  {"downlink", to_json(card.access)}});
+    for (const auto& [key, link] :
+         {std::pair{"uplink", &card.unequal_uplink}, {"fastest_access", &card.fastest_access}}) {
+      if (link->has_value()) {
+        entry[key] = to_json(**link);
+      }
+    }
+  }
+}
+
+void read_cards(const Json& json, size_t guests, Scenario& run) {
+  const auto address_in = [](const Json& entry) {
+    return Ipv4Address{inet_network(entry.at("address").get<std::string>().c_str())};
+  };
+  for (const Json& subnet : json.value("subnets", Json::array())) {
+    require(subnet.at("prefix_bits") >= 1 && subnet.at("prefix_bits") <= 32, "a subnet has an impossible size");
+    run.subnets.push_back({subnet.at("name"), address_in(subnet), subnet.at("prefix_bits")});
+  }
+  for (const Json& card : json.value("cards", Json::array())) {
+    const auto link = [&](const char* key) {
+      return card.contains(key) ? std::optional(spec_from(card.at(key))) : std::nullopt;
+    };
+    run.cards.push_back({index_from(card.at("guest"), guests), index_from(card.at("subnet"), run.subnets.size()),
+                         card.at("name"), address_in(card), card.at("router"), spec_from(card.at("downlink")),
+                         link("uplink"), link("fastest_access")});
+  }
+}
+
+Json rule_of(const scenario::Metric& metric) {
+  Json rule{{"match", metric.pattern}, {"reduce", kReductionNames.at(static_cast<size_t>(metric.reduction))}};
+  if (!metric.from_all) {
+    rule["from"] = metric.from;
+  }
+  if (!metric.file.empty()) {
+    rule["file"] = metric.file;
+  }
+  if (metric.is_of_command()) {
+    rule["command"] = metric.command.words;
+  }
+  for (const auto& [key, end, open] : {std::tuple{"since", &metric.since, kStart}, {"until", &metric.until, kNever}}) {
+    if (!end->printed.empty()) {
+      rule[key] = {{"printed", end->printed}, {"by", end->by}};
+    } else if (end->at != open) {
+      rule[key] = {{"at_ns", to_ns(end->at)}};
+    }
+  }
+  return rule;
 }
 
 scenario::Metric metric_from(const std::string& name, const Json& rules, size_t guests) {
@@ -482,8 +566,21 @@ scenario::Metric metric_from(const std::string& name, const Json& rules, size_t 
   if (rule == rules.end()) {
     return {name};
   }
-  return {name, rule->at("match"), from_name<scenario::Metric::Reduction>(rule->at("reduce"), kReductions),
-          !rule->contains("from"), indexes_from(rule->value("from", Json::array()), guests)};
+  scenario::Metric metric{name,
+                          rule->at("match"),
+                          from_name<scenario::Metric::Reduction>(rule->at("reduce"), kReductionNames),
+                          !rule->contains("from"),
+                          indexes_from(rule->value("from", Json::array()), guests),
+                          rule->value("file", "")};
+  metric.command.words = rule->value("command", std::vector<std::string>{});
+  for (const auto& [key, end] : {std::pair{"since", &metric.since}, {"until", &metric.until}}) {
+    if (const auto found = rule->find(key); found != rule->end()) {
+      *end = found->contains("at_ns")
+                 ? scenario::SpanEnd{instant_from(found->at("at_ns"))}
+                 : scenario::SpanEnd{kNever, found->at("printed"), indexes_from(found->at("by"), guests)};
+    }
+  }
+  return metric;
 }
 
 // See json_list.h. The keys stay in order of name.
@@ -535,14 +632,11 @@ void describe_run(const std::filesystem::path& results, const Scenario& scenario
   if (scenario.fault_seed != scenario.seed) {
     run["fault_seed"] = scenario.fault_seed;
   }
+  add_cards(scenario, run);
   add_picks_and_changes(scenario, run);
   for (const scenario::Metric& metric : scenario.metrics) {
     run["metrics"].push_back(metric.name);
-    Json& rule = run["metric_rules"][metric.name] = {{"match", metric.pattern},
-                                                     {"reduce", kReductions.at(static_cast<size_t>(metric.reduction))}};
-    if (!metric.from_all) {
-      rule["from"] = metric.from;
-    }
+    run["metric_rules"][metric.name] = rule_of(metric);
   }
   const std::string text = with_guests(run, scenario.guests);
   write_if_changed(records_folder(results) / "run.json", as_view(text));
@@ -562,6 +656,7 @@ Scenario read_run(const std::filesystem::path& results, const RecordsManifest& m
                  .window = duration_from(json.at("window_ns")),
                  .trace = from_name<scenario::TraceLevel>(json.at("trace"), kTraceLevels),
                  .epoch_seconds = json.at("epoch_seconds")};
+    read_cards(json, guests.size(), run);
     read_picks_and_changes(json, guests.size(), run);
     for (const Json& name : json.value("metrics", Json::array())) {
       run.metrics.push_back(metric_from(name, json.value("metric_rules", Json::object()), guests.size()));
@@ -572,8 +667,8 @@ Scenario read_run(const std::filesystem::path& results, const RecordsManifest& m
 }
 
 void read_network(const std::filesystem::path& results, const RecordsManifest& manifest, Scenario& run) {
-  run.network = read_json_file(records_folder(results) / "network.json", manifest.network_checksum,
-                               [&](const Json& json) { return network_from(json, run); });
+  run.network = read_checked_text(records_folder(results) / "network.json", manifest.network_checksum,
+                                  [&](const std::string& text) { return network_from(text, run); });
 }
 
 }  // namespace simclock::records

@@ -15,8 +15,13 @@ namespace simclock::records {
 using ChooseGuests = std::function<std::vector<bool>(const std::vector<scenario::Guest>&)>;
 
 // In the order of scenario::GuestEvent::Kind.
-inline constexpr std::array kGuestEventNames = {"kill",  "start",   "pause", "resume",  "signal",  "set",  "unset",
-                                                "crash", "recover", "exec",  "release", "corrupt", "move", "renew"};
+inline constexpr std::array kGuestEventNames = {"kill",   "start",   "pause", "resume",  "signal",  "set",  "unset",
+                                                "crash",  "recover", "exec",  "release", "corrupt", "move", "renew",
+                                                "reseed", "aim",     "hold",  "cut_off", "rejoin"};
+
+// In the order of scenario::Metric::Reduction.
+inline constexpr std::array kReductionNames = {"last",   "first", "min", "max",   "sum", "mean",
+                                               "median", "p90",   "p99", "count", "p999"};
 
 // Whether a process has a `restart`. What read_run returns tells that too.
 bool may_restart(const scenario::Scenario& scenario);

@@ -22,8 +22,8 @@ uint64_t fingerprint_of_loss(int64_t interval, uint64_t packets) {
 void Tally::add(GuestId guest, int64_t interval, const Block& block, Instant limit) {
   const bool has_final_fates = block.version >= kVersionWithFinalFates;
   guest_digests_[guest] += block.packet_sum + block.withheld;
-  // A block with no records only tells when a pause ended.
-  if (block.stream != Stream::kPackets || !has_final_fates ||
+  // A block with no records only tells when a pause ended, or that a line was broken off.
+  if ((block.stream != Stream::kPackets && block.count > 0) || !has_final_fates ||
       (block.count > 0 && block.version < kVersionWithPacketSums)) {
     guest_digests_[guest] += block.fingerprint(interval);
   }

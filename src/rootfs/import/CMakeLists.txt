@@ -1,3 +1,3 @@
 find_package(LibArchive REQUIRED)
 find_package(OpenSSL 3 REQUIRED)
-simclock_library(rootfs_import LINKS simclock_rootfs LibArchive::LibArchive OpenSSL::Crypto static_re2)
+simclock_library(rootfs_import LINKS simclock_rootfs simclock_crypto LibArchive::LibArchive OpenSSL::Crypto static_re2)

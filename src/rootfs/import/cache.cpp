@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/random.h>
 #include <sys/stat.h>
 
 #include <set>
@@ -21,15 +22,19 @@ namespace fs = std::filesystem;
 
 // Raise it whenever an image would be packed differently, or refused for a new reason: what is in the cache is not
 // judged again.
-constexpr uint64_t kFormat = 3;
+constexpr uint64_t kFormat = 4;
 // A run that has been loaded may be yet to send it.
 constexpr Duration kKeptAtLeast = 1h;
 constexpr Duration kKeptUnused = 30 * 24h;
 
 // A note's file is this and then the origin's path. Its own time is that of the last use.
 struct Note {
-  uint64_t origin_sum = 0;
+  KeyedSum::Value origin_sum{};
   ContentId id;
+  std::array<char, kStrongIdDigits> digits{};
+
+  [[nodiscard]] StrongId strong_id() const { return {digits.begin(), digits.end()}; }
+  [[nodiscard]] fs::path file() const { return packed_file(id, strong_id()); }
 };
 
 // Any later write moves it, so damage is found without reading gigabytes.
@@ -46,44 +51,58 @@ class Cache {
 
   Packed find_or_pack(const Origin& origin) const {
     // Inodes, sizes and times would be cheaper, but reproducible builds repeat them all.
-    const uint64_t sum = sum_of_contents(origin);
+    const KeyedSum::Key key = key_of_sums();
+    const KeyedSum::Value sum = sum_of_contents(origin, key);
     const std::string path = fs::canonical(origin.path);
     const fs::path note_file = notes_ / fmt::format("{:016x}", hash64(as_view(path + '\0' + origin.name), kFormat));
     // The runs of a study start together, and one packs while the others wait.
     const auto turn = FileDescriptor::open(note_file, O_RDWR | O_CREAT);
     check_call(flock(turn.get(), LOCK_EX), "cannot lock " + note_file.string());
     Note note;
-    if (turn.read_fully(mutable_bytes_of(note)) != sizeof note || note.origin_sum != sum || !holds(note.id)) {
+    if (turn.read_fully(mutable_bytes_of(note)) != sizeof note || note.origin_sum != sum || !holds(note)) {
       drop_unused();
-      note = {sum, pack(origin, note_file)};
-      if (sum_of_contents(origin) != sum) {
+      note = pack(origin, sum, note_file);
+      if (sum_of_contents(origin, key) != sum) {
         throw InputError("it changed while it was being read; run again once it is built");
       }
     }
     turn.seek(0);
     turn.write_all(as_view(std::string(as_text(bytes_of(note))) + path));
-    return {file_of(note.id), note.id};
+    return {note.file(), note.id};
   }
 
  private:
-  [[nodiscard]] fs::path file_of(const ContentId& id) const { return packed_ / id.name(); }
-
-  [[nodiscard]] bool holds(const ContentId& id) const {
-    std::error_code absent;
-    return fs::last_write_time(file_of(id), absent) == kPackedTime;
+  // If it is lost or damaged, each image is packed once more.
+  [[nodiscard]] KeyedSum::Key key_of_sums() const {
+    const fs::path path = notes_.parent_path() / "key";
+    const auto file = FileDescriptor::open(path, O_RDWR | O_CREAT, S_IRUSR | S_IWUSR);
+    check_call(flock(file.get(), LOCK_EX), "cannot lock " + path.string());
+    KeyedSum::Key key{};
+    if (file.read_fully(key) != key.size()) {
+      check_call(getrandom(key.data(), key.size(), 0), "cannot draw a key");
+      file.seek(0);
+      file.write_all(key);
+    }
+    return key;
   }
 
-  [[nodiscard]] ContentId pack(const Origin& origin, const fs::path& note_file) const {
+  [[nodiscard]] static bool holds(const Note& note) {
+    std::error_code absent;
+    return fs::last_write_time(note.file(), absent) == kPackedTime;
+  }
+
+  [[nodiscard]] Note pack(const Origin& origin, const KeyedSum::Value& sum, const fs::path& note_file) const {
     const fs::path part = (packed_ / note_file.filename()) += ".part";
     const fs::path scratch = (packed_ / note_file.filename()) += ".tar";
     const OnExit tidy([&] {
       unlink(part.c_str());
       unlink(scratch.c_str());
     });
-    const ContentId id = pack_image(origin, part, scratch);
+    Note note{sum, pack_image(origin, part, scratch)};
+    std::ranges::copy(strong_id_of(FileDescriptor::open(part, O_RDONLY), note.id.size), note.digits.begin());
     fs::last_write_time(part, kPackedTime);
-    fs::rename(part, file_of(id));
-    return id;
+    fs::rename(part, note.file());
+    return note;
   }
 
   // Others do the same meanwhile, so whatever cannot be read or removed is passed over.
@@ -93,7 +112,7 @@ class Cache {
       return std::chrono::seconds(stat(file.c_str(), &status) == 0 ? time(nullptr) - status.st_ctime : 0);
     };
     std::error_code ignored;
-    std::set<fs::path> wanted;
+    std::set<StrongId> wanted;
     for (const fs::path& file : fs::directory_iterator(notes_)) {
       const FileDescriptor input(open(file.c_str(), O_RDONLY | O_CLOEXEC));
       std::array<uint8_t, sizeof(Note) + PATH_MAX + 1> bytes{};
@@ -102,14 +121,12 @@ class Cache {
       if (age_of(file) > (has_origin ? kKeptUnused : kKeptAtLeast) && flock(input.get(), LOCK_SH | LOCK_NB) == 0) {
         fs::remove(file, ignored);
       } else {
-        wanted.insert(load<Note>(bytes.data()).id.name());
+        wanted.insert(load<Note>(bytes.data()).strong_id());
       }
     }
-    for (const fs::path& file : fs::recursive_directory_iterator(packed_)) {
-      const std::string name = file.filename();
-      if (!wanted.contains(name) && !name.starts_with('.') && fs::is_regular_file(file, ignored) &&
-          age_of(file) > kKeptAtLeast) {
-        fs::remove(file, ignored);
+    for (const fs::path& file : fs::directory_iterator(packed_)) {
+      if (!wanted.contains(strong_id_of_packed(file)) && age_of(file) > kKeptAtLeast) {
+        fs::remove_all(file, ignored);
       }
     }
   }
@@ -128,6 +145,17 @@ Packed find_or_pack(const Origin& origin) try {
 }
 
 fs::path packed_folder() { return cache_folder() / "images/packed"; }
+
+fs::path packed_file(const ContentId& id, const StrongId& strong_id) {
+  return packed_folder() / (id.name() + '.' + strong_id);
+}
+
+fs::path folder_beside_packed(const StrongId& strong_id) { return packed_folder() / strong_id; }
+
+StrongId strong_id_of_packed(const fs::path& file) {
+  const std::string name = file.filename();
+  return name.substr(name.rfind('.') + 1);
+}
 
 ContentId id_of_packed(const fs::path& file) {
   const std::string name = file.filename();

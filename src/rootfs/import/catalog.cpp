@@ -39,7 +39,7 @@ std::vector<Candidate> called(std::string_view name, std::vector<Candidate> cand
 }
 
 // An old archive often lies beside a new one, and either choice could test the wrong build.
-const Candidate& only_one_of(const std::vector<Candidate>& candidates, const std::string& name) {
+Candidate only_one_of(const std::vector<Candidate>& candidates, const std::string& name) {
   const auto rank = [](const Candidate& each) { return std::pair(each.identity.empty(), each.level); };
   const Candidate& chosen = *std::ranges::min_element(candidates, {}, rank);
   for (const Candidate& other : candidates) {
@@ -128,7 +128,7 @@ std::optional<FoundImage> find_in(const Catalog& catalog, std::string_view name)
   if (candidates.empty()) {
     return std::nullopt;
   }
-  const Candidate& image = only_one_of(candidates, usual_name(name));
+  const Candidate image = only_one_of(candidates, usual_name(name));
   if (!digest.empty() && !image.digests.empty()) {
     throw InputError(fmt::format(
         "'{}' in {} has the digest {}, not {}. Save the right one with `skopeo copy --all --preserve-digests`, or "

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/crypto/file_speller.h"
 #include "base/error.h"
-#include "base/stream_hash.h"
 #include "rootfs/import/config.h"
 #include "rootfs/import/flat_tree.h"
 #include "rootfs/import/folder_walk.h"
@@ -160,11 +160,18 @@ class Packer {
 
 }  // namespace
 
-uint64_t sum_of_contents(const Origin& origin) {
-  StreamHash sum;
-  const auto add_text = [&](const std::string& text) { sum.add(bytes_of(hash64(as_view(text)))); };
+// Each part is followed by its length, so that different parts never run together into the same bytes.
+KeyedSum::Value sum_of_contents(const Origin& origin, const KeyedSum::Key& key) {
+  KeyedSum sum(key);
+  const auto add_text = [&](const std::string& text) {
+    sum.add(as_view(text));
+    sum.add(bytes_of(text.size()));
+  };
   const auto add_file = [&](const fs::path& file) {
-    sum.add(bytes_of(content_id_of(open_to_read(file), status_of(file).st_size)));
+    const uint64_t size = status_of(file).st_size;
+    FileSpeller speller(std::bind_front(&KeyedSum::add, &sum));
+    for_each_data(open_to_read(file), size, std::bind_front(&FileSpeller::add, &speller));
+    speller.finish(size);
   };
   if (const mode_t mode = status_of(origin.path).st_mode; S_ISREG(mode)) {
     add_file(origin.path);
@@ -175,22 +182,24 @@ uint64_t sum_of_contents(const Origin& origin) {
     add_text(read_checked_document(parts, manifest.config));
     for_each_layer(manifest, [&](size_t index) {
       const Stream layer = parts.open(manifest.layers[index].part);
-      for (ByteView piece; !(piece = layer()).empty();) {
+      uint64_t size = 0;
+      for (ByteView piece; !(piece = layer()).empty(); size += piece.size()) {
         sum.add(piece);
       }
+      sum.add(bytes_of(size));
       add_text(manifest.layers[index].digest);
     });
   } else {
     for_each_member(origin.path, [&](const FlatTree::Member& member) {
-      add_text(member.path);
-      add_text((member.is_hard_link ? "=" : ">") + member.target);
-      sum.add(bytes_of(member.facts));
       if (has_contents(member)) {
         add_file(origin.path / member.path);
       }
+      add_text(member.path);
+      add_text((member.is_hard_link ? "=" : ">") + member.target);
+      sum.add(bytes_of(member.facts));
     });
   }
-  return sum.value();
+  return sum.finish();
 }
 
 ContentId pack_image(const Origin& origin, const fs::path& file, const fs::path& scratch) {

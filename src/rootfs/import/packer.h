@@ -3,12 +3,13 @@
 #include <filesystem>
 
 #include "base/content_id.h"
+#include "base/crypto/keyed_sum.h"
 #include "rootfs/import/origin.h"
 
 namespace simclock::rootfs {
 
 // Of all that `pack_image` would read. Throws InputError.
-uint64_t sum_of_contents(const Origin& origin);
+KeyedSum::Value sum_of_contents(const Origin& origin, const KeyedSum::Key& key);
 
 // Flattens an image into `file`. It may also write `scratch`, which the caller removes.
 // Throws InputError if the image is at fault, and std::system_error if the disk is.

@@ -89,6 +89,13 @@ const std::string& Bundle::add_image(const rootfs::Origin& origin) {
   if (name.empty()) {
     const auto image = rootfs::open_image(origin);
     name = fs::path(kBundledImages) / image->packed().id.name();
+    if (const auto other = images_.find(name);
+        other != images_.end() && other->second->packed().file != image->packed().file) {
+      throw InputError(
+          fmt::format("the image {} differs from another of the scenario, but has the same XXH3 sums, by which hosts "
+                      "tell images apart; add any file to one of them",
+                      origin.path.string()));
+    }
     // By this a study knows that its runs have one image, without reading it again for each.
     InputLog::note_meaning(
         fmt::format("{}\nimage {}", origin.path.lexically_proximate(source_of(".")).string(), origin.name), name);

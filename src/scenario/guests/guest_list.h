@@ -14,7 +14,8 @@ namespace simclock::scenario {
 // Collects a scenario's guests within the limits, and knows them and their groups by name.
 class GuestList {
  public:
-  explicit GuestList(std::vector<Guest>& guests) : guests_(guests) {}
+  // Any that it begins with are those of a run that is over, and can only be looked up.
+  explicit GuestList(std::vector<Guest>& guests);
 
   // The first, from 10.0.0.1, that no guest has or has reserved.
   [[nodiscard]] Ipv4Address next_address();

@@ -1,5 +1,5 @@
 // Each of many forks has its parent's memory as it is then, and nothing of what an earlier child did to its own.
-#include <sys/random.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include "pages.h"
@@ -20,7 +20,8 @@ static int is_resident(char* page) {
   return resident & 1;
 }
 
-static int is_writable(char* page) { return getrandom(page, 1, 0) == 1; }
+// A newer glibc's getrandom writes the bytes itself, and would fault.
+static int is_writable(char* page) { return syscall(SYS_getrandom, page, 1, 0) == 1; }
 
 static void check_inheritance(char round) {
   CHECK(!is_resident(plain + PAGE));

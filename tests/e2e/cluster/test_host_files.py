@@ -92,7 +92,8 @@ def test_a_hosts_file_that_changes_in_mid_run_is_seen_in_one_version(simclock, s
 def test_a_change_that_moves_none_of_the_files_times_is_found(simclock, shared, kind):
     """It is stored through a mapping that is already dirty."""
     (shared / "data").write_bytes(b"sound\n".ljust(8192, b"\0"))
-    forget = "echo 1 >/proc/sys/vm/drop_caches;" if kind == "vm" else ""
+    # Beside its page cache, a VM's kernel keeps the bytes of the last file that it has read, until it reads another.
+    forget = "echo 1 >/proc/sys/vm/drop_caches; cat /etc/hostname >/dev/null;" if kind == "vm" else ""
     script = f"while sleep 0.1; do {forget} dd if={shared}/data bs=8k status=none | head -n1; done"
     with (shared / "data").open("r+b") as file, mmap.mmap(file.fileno(), 0) as view:
         view[:5] = b"sound"
@@ -549,13 +550,13 @@ def owners(use, naps=600, **keys):
     return {"duration": "60s", "guests": {"a": {"count": 2, "run": ["sh", "-c", script], **keys}}}
 
 
-def spoil_live_file(run, change, pattern="blocks-*/*"):
+def spoil_live_file(run, change):
     def find():
-        files = live_glob(run.dir, f"agents/host1/runs/*/scratch/*/work/{pattern}")
+        files = live_glob(run.dir, "agents/host1/runs/*/scratch/*/work/blocks-*/*")
         return next((file for file in files if is_whole(file)), None)
 
     def is_whole(file):
-        return file.name == "disk" or file.read_bytes().endswith(b"blocks 1")
+        return file.read_bytes().endswith(b"blocks 1")
 
     change(wait_for(find, "a guest's live file"))
 
@@ -603,19 +604,17 @@ def test_a_spoilt_file_enters_no_checkpoint(simclock):
 
 @pytest.mark.parametrize("change", ["overwritten", "truncated"])
 def test_a_vms_disk_that_the_host_spoils_is_made_again(simclock, change):
-    def spoil(disk):
+    def spoil_all(pack):
         until_saved(run, 0)
-        os.truncate(disk, 0)
-        os.truncate(disk, 16 << 30 if change == "overwritten" else 0)
+        pack.write_bytes(bytes(pack.stat().st_size if change == "overwritten" else 0))
 
-    scenario = owners("echo 3 >/proc/sys/vm/drop_caches; md5sum own", naps=100, kind="vm", user="root")
+    scenario = owners("echo 3 >/proc/sys/vm/drop_caches; md5sum own /tmp/ballast", naps=100, kind="vm", user="root")
     with simclock.held_at(0.5):
-        # A VM that is moved boots again with a new disk. On one core of one host, no move has anything to gain.
+        # A VM that is moved takes its blocks along. On one core of one host, no move has anything to gain.
         one_place = {"cores": 1, "set": "guests.a.host=1"}
         run = simclock.start(scenario, hosts=3, placement="spread", checkpoint_every="1h", **one_place)
-        spoil_live_file(run, spoil, "guest*/disk")
-    assert run.wait().digest == simclock.run(scenario).digest
-    assert "/disk" in run.summary["recoveries"][0]["cause"]
+        spoil_live_file(run, spoil_all)
+    check_recovers(run, simclock.run(scenario))
 
 
 @pytest.mark.parametrize("kind", ["process", "vm"])

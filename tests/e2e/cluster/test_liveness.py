@@ -12,7 +12,7 @@ import pytest
 from checker.evidence import recorded_until
 from support.harness import SCENARIOS, children_of, family_of, signal_family, wait_for
 from support.rig import DESKS
-from support.small_programs import c_source
+from support.small_programs import WITHOUT_HEADERS, c_source
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 TIMEOUT = dict(host_timeout="3s")
@@ -46,7 +46,8 @@ def first_recovery(run):
 
 def compiled(simclock, source):
     program = simclock.fresh_path("program")
-    subprocess.run(["gcc", "-w", "-O1", "-pthread", "-xc", "-", "-o", program], input=source.encode(), check=True)
+    command = ["gcc", "-w", WITHOUT_HEADERS, "-O1", "-pthread", "-xc", "-", "-o", program]
+    subprocess.run(command, input=source.encode(), check=True)
     return {"duration": "1h", "guests": {"a": {"run": f"./{program.name}", "cpu": "free"}}}
 
 

@@ -293,7 +293,7 @@ def test_a_host_that_missed_the_end_gives_its_room_back(simclock, make_rig, hoar
 
 
 def test_a_rehearsal_that_is_called_off_keeps_nothing_that_it_fetched(simclock, make_rig, hoarders):
-    # One host alone would be replayed where its packs are.
+    # The lost guests of a run that can be replayed would be restored where their packs are.
     rig, silent = make_rig(6), (1, 2)
     for host in rig.hosts:
         mock_memory(rig, host)
@@ -302,7 +302,7 @@ def test_a_rehearsal_that_is_called_off_keeps_nothing_that_it_fetched(simclock, 
         packs = [pack.name for host in rig.hosts for pack in live_glob(rig.data(host), "runs/*/checkpoints/*/pack-*")]
         return max(map(packs.count, packs))
 
-    with checkpointed(simclock, rig, hoarders(8, memory=10)) as run:
+    with checkpointed(simclock, rig, hoarders(8, memory=10, cpu="measured")) as run:
         for host in silent:
             rig.pause(host)
         wait_for(lambda: most_copies() > 2, "a rehearsal to fetch a pack")
@@ -415,3 +415,15 @@ def test_close_guests_that_fit_on_one_disk_stay_together_after_a_shortage(make_r
     scenario = hoarders(8, files=25, at="r{{index / 4}}", access={"latency": "1us"})
     run = small_disks(make_rig, 4, "170m").start(scenario, placement="auto", checkpoint_every="1h").wait()
     assert sorted(host["guests"] for host in run.hosts) == [0, 0, 4, 4]
+
+
+def test_pages_that_workers_share_for_a_checkpoint_leave_guests_their_room(simclock, make_rig, hoarders):
+    text = (PROGRAMS / "hoarder.c").read_text()
+    alike = text.replace("fill(held, words);", "{ uint64_t own = state; state = 1; fill(held, words); state = own; }")
+    assert alike != text
+    subprocess.run(["gcc", "-O2", "-xc", "-", "-o", simclock.folder / "hoarder"], input=alike.encode(), check=True)
+    rig = small_disks(make_rig, 1, "170m")
+    with simclock.held_at(5):
+        run = rig.start(hoarders(2, memory=200, later=50), checkpoint_every="300ms", host_timeout="60s", cores=2)
+        wait_for(lambda: "did not fit" in run.said, "a checkpoint to fail")
+    assert run.wait().summary["recoveries"] == []

@@ -109,6 +109,14 @@ def test_it_goes_through_a_pause_a_kill_and_a_lost_host(simclock):
     simclock.check_crash_changes_nothing(scenario, plain)
 
 
+@pytest.mark.parametrize("kind", KINDS)
+def test_its_files_lie_on_a_cgroup_file_system(simclock, kind):
+    """Java 21 believes no other."""
+    box = shell("stat -f -c %T /sys/fs/cgroup /sys/fs/cgroup/cpu.max /sys/fs", kind, cpu={"quota": 0.5})
+    run = simclock.run({"duration": "9s", "guests": {"box": box}})
+    assert run.stdout("box").split() == ["cgroup2fs", "cgroup2fs", "sysfs"]
+
+
 def test_a_jvm_sizes_its_pools_by_it(simclock):
     java = "java -XX:+PrintFlagsFinal -version"
     guests = {name: {"run": java, "cpu": {"cores": 8} | more} for name, more in [("a", {"quota": 2}), ("b", {})]}

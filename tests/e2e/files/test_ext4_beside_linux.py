@@ -8,6 +8,8 @@ import pytest
 
 from support.harness import PROGRAMS
 
+pytestmark = pytest.mark.usefixtures("vm_kernel")
+
 KINDS = ["vm", "process"]
 # For a longer hunt, set this to the number of power losses in each of four guests.
 BOOTS = int(os.environ.get("DRAWN_POWER_LOSSES", 5))

@@ -5,6 +5,8 @@ import os
 import shutil
 import signal
 import time
+from pathlib import Path
+from random import Random
 
 import pytest
 
@@ -152,3 +154,53 @@ def test_runs_from_a_saved_state_share_its_blocks_and_leave_it_as_it_was(simcloc
     assert "share their first" in study.said
     digests = {row["digest"] for row in csv.DictReader((study.dir / "runs.csv").open())}
     assert digests == {plain.digest}  # The pause leaves no trace.
+
+
+# It has a file's bytes in memory at an odd address, and a heap that all have. Later it removes the file and changes both.
+HOLDER = """
+import hashlib, os, random, time
+own = bytearray(b"odd" + random.Random(os.uname().nodename).randbytes(8 << 20))
+common = bytearray(random.Random(0).randbytes(8 << 20))
+with open("f", "wb") as file:
+    file.write(memoryview(own)[3:])
+time.sleep(1.5)
+os.remove("f")
+for step in range(25):
+    own[step * 300007] ^= 1
+    common[step * 300007] ^= 1
+    time.sleep(0.1)
+print(hashlib.sha256(own + common).hexdigest())
+"""
+
+
+def holders(count):
+    guests = {"count": count, "run": [{"command": ["python3", "-c", HOLDER]}], "cpu": "free", "disk": QUICK_DISK}
+    guests["env"] = {"MALLOC_MMAP_THRESHOLD_": "131072"}  # So that Python's passing copies leave no pages.
+    return {"duration": "9s", "guests": {"g": {**guests, "access": {"latency": "5ms"}}}}
+
+
+def test_memory_that_copies_a_file_or_that_other_workers_have_takes_no_more_disk(simclock):
+    with simclock.held_at(1) as gate:
+        run = simclock.start(holders(4), cores=4, placement="spread", **OFTEN)
+        [host] = until(run, lambda line: line["checkpoint_ns"] == gate.nanoseconds).hosts
+        assert len(children_of(host["pid"])) > 2
+        # Four files, the common heap twice, and Python's own pages. All the copies would take 96 MiB.
+        wait_for(lambda: disk_of_hosts(run) < (4 * 8 + 2 * 8 + 16) * MIB, "the pruning")
+    run.wait()
+
+
+def test_pages_that_were_borrowed_from_a_removed_file_come_through_a_lost_host(simclock):
+    simclock.check_crash_changes_nothing(holders(4), simclock.start(holders(4)), after=2)
+
+
+def test_a_second_copy_takes_from_the_network_only_the_blocks_that_its_host_lacks(simclock, make_rig):
+    script = "import random, time; open('f', 'wb').write(random.Random(0).randbytes(64 << 20)); time.sleep(2)"
+    guests = {"count": 2, "host": "{{index}}", "run": [{"command": ["python3", "-c", script]}], "cpu": "free"}
+    scenario = {"duration": "9s", "guests": {"g": {**guests, "disk": QUICK_DISK, "access": {"latency": "5ms"}}}}
+    rig = make_rig(2)
+    with simclock.held_at(1) as gate:
+        run = run_to(rig.start(scenario, host_timeout="60s", **OFTEN), gate, 1)
+        for agent in (rig.agents[0], rig.agents[1]):
+            cards = Path(f"/proc/{agent.pid}/net/dev").read_text().splitlines()[2:]
+            assert 0 < sum(int(card.split(":")[1].split()[0]) for card in cards) < 32 * MIB
+    assert (run.wait().files("g0") / "f").read_bytes() == Random(0).randbytes(64 << 20)

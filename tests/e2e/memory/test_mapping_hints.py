@@ -34,3 +34,13 @@ def test_a_low_hint_is_followed_with_map_32bit_too(simclock):
     program = program_of(simclock, source)
     check_natively(program, "0x50000000")
     assert output_of(simclock, {"run": program}) == "0x50000000"
+
+
+@pytest.mark.parametrize("placement, warnings", [("MAP_FIXED", 1), ("MAP_FIXED_NOREPLACE", 0)])
+def test_a_refused_address_is_warned_of_only_if_the_program_insists_on_it(simclock, placement, warnings):
+    source = """int main(void) {
+      return mmap((void*)0x200000000, 8192, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | PLACEMENT, -1, 0) != MAP_FAILED;
+    }"""
+    program = program_of(simclock, source.replace("PLACEMENT", placement))
+    run = simclock.run({"duration": "1s", "guests": {"a": {"run": program}}})
+    assert ["fixed mapping" in warning for warning in run.warnings] == [True] * warnings

@@ -354,7 +354,8 @@ for discovery in range(6):
     dial("b", (SOL_IP, IP_MTU_DISCOVER, discovery))
 """
     sent = packets_from_a(simclock, run_pair(simclock, kind, script, ""), "ip.flags.df", "udp.checksum")
-    assert "".join(whole for whole, _ in sent) == "011100" + "011000"
+    bit_of = {"0": "0", "1": "1", "False": "0", "True": "1"}  # tshark prints words from 4.2 on.
+    assert "".join(bit_of[whole] for whole, _ in sent) == "011100" + "011000"
     assert [checksum == "0x0000" for _, checksum in sent[:6]] == [False, True] * 3
 
 

@@ -99,11 +99,9 @@ def test_a_packet_is_delivered_to_a_paused_guests_card_and_read_when_the_guest_r
     assert 550e6 <= reply["sent_ns"] < 550.1e6
 
 
-@pytest.mark.parametrize("keys", [{"cpu": "measured"}, {"kind": "vm"}])
-def test_a_state_that_could_not_be_kept_is_refused_by_name(simclock, vm_kernel, keys):
-    scenario = simclock.scenario_file({"duration": "2s", "guests": {"g": shell("sleep 1", **keys)}})
-    [(key, value)] = keys.items()
-    assert f"`{key}: {value}`" in simclock("run", scenario, until="500ms", save="state", status=2).stderr
+def test_a_state_that_could_not_be_kept_is_refused_by_name(simclock):
+    scenario = simclock.scenario_file({"duration": "2s", "guests": {"g": shell("sleep 1", cpu="measured")}})
+    assert "`cpu: measured`" in simclock("run", scenario, until="500ms", save="state", status=2).stderr
     assert not (simclock.folder / "state").exists()
 
 

@@ -54,3 +54,17 @@ def test_a_cpu_hog_changes_nothing(simclock, reference):
 
 def test_another_seed_gives_another_digest(simclock, reference):
     assert simclock.run(SMALL, seed=2).digest != reference.digest
+
+
+def test_a_line_that_a_kill_broke_off_is_not_carried_into_a_later_interval(simclock):
+    scenario = {
+        "duration": "5s",
+        "guests": {"g": {"run": ["sh", "-c", "printf half; sleep 3; echo"]}},
+        "events": [{"at": "500ms", "kill": "g", "for": "1s"}],
+    }
+    plain = simclock.run(scenario)
+    simclock.run(scenario, until="1s", save="state")
+    later = simclock.run(scenario, **{"from": "state"})
+    assert later.digest == plain.digest
+    plain.verify()
+    later.verify()

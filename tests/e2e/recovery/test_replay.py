@@ -52,18 +52,16 @@ def test_hosts_and_workers_that_are_lost_in_turn_are_each_replayed_alone(simcloc
     assert [recovery["guests_repeated"] for recovery in run.summary["recoveries"]] == lost
 
 
-def test_two_that_are_lost_together_take_all_back(simclock, reference):
+def test_two_that_are_lost_together_are_replayed_together(simclock, reference):
     with simclock.held_at(0.1) as gate:
         run = simclock.start(SMALL, checkpoint_every="1h", **FIVE)
         reach(run, gate, 0.6, reference)
-        # No replay of the first can be over before the second is lost.
-        second, workers = run.hosts[2]["pid"], workers_of(run, 2) + workers_of(run, 3)
-        os.kill(second, signal.SIGSTOP)
-        for worker in workers:
-            os.kill(worker, signal.SIGKILL)
-        os.kill(second, signal.SIGCONT)
+        lost = run.hosts[2:4]
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            for host in lost:
+                os.kill(host["pid"], number)
     assert_is_the_same(run, reference)
-    assert run.summary["recoveries"][-1]["guests_repeated"] == run.summary["guests"]
+    assert [each["guests_repeated"] for each in run.summary["recoveries"]] == [sum(host["guests"] for host in lost)]
 
 
 def test_a_run_that_is_killed_after_a_replay_is_resumed(simclock, reference):

@@ -50,7 +50,7 @@ def saved_at_the_gate(run):
 def test_full(simclock):
     run = simclock.run(scenario(), hosts=3, cores=1, placement="spread", set="trace=full")
     keep(run.dir, "full", "agents")
-    export(simclock, run, "logs", "logs.txt")
+    export(simclock, run, "logs --no-events", "logs.txt")
     for format in "csv", "pcap", "grants", "links":
         export(simclock, run, f"trace --format {format}", f"trace.{format}")
 
@@ -95,3 +95,7 @@ def test_judged(simclock):
     keep(simclock.run(scenario("judged"), cores=1, set="vars.lost=3", status=1).dir, "failed")
     keep(simclock.run(scenario("silent"), cores=1, status=None).dir, "silent")
     keep(simclock.run(scenario("judged"), cores=1, vary=["vars.lost=3,0", "seed=1..2"], status=1).dir, "study")
+
+
+def test_left(simclock):
+    keep(simclock.run(scenario(), hosts=2, cores=1, set="guests.client.keep=none").dir, "left")

@@ -40,6 +40,16 @@ def test_a_scenario_may_come_from_standard_input():
     assert "3, running 3 programs" in subprocess.check_output([SIMCLOCK, "check", "-"], input=scenario, text=True)
 
 
+def test_check_counts_each_event_once(simclock):
+    guests = {"db": {"count": 3, "run": "true"}, "client": {"after": ["db"], "run": "true"}}
+    events = [
+        {"at": "1s", "kill": {"last_printed": "leader", "among": "db"}, "for": "1s", "disk": "empty"},
+        {"at": "3s", "every": "1s", "count": 2, "partition": ["db", "client"], "for": "1ms"},
+    ]
+    scenario = simclock.scenario_file({"duration": "9s", "guests": guests, "events": events})
+    assert re.search(r"^events +3$", simclock("check", scenario).stdout, re.MULTILINE)
+
+
 def test_a_failed_run_shows_the_guests_last_errors_as_text(simclock):
     script = r"printf 'no such \033[2Jfile\n' >&2; exit 3"
     run = simclock.run({"duration": "1s", "guests": {"g": {"run": ["sh", "-c", script]}}}, status=1)

@@ -11,6 +11,7 @@ import pytest
 
 from support.harness import SIMCLOCK, live_glob, wait_for
 from support.local_cluster import start_cluster
+from support.twins import twins
 
 MIB = 1 << 20
 # Each file is mostly a hole, and has its guest's name and its own at its end.
@@ -321,3 +322,44 @@ def test_a_run_that_is_going_on_is_not_discarded(simclock, tmp_path):
         assert "is going on" in refusal
         assert "when a run ends" in simclock("files", run.dir, "db", status=2).stderr
     run.wait()
+
+
+def leaving_twins(tmp_path, files, **keys):
+    """A guest that leaves these files, by their names. They reach it back to front, and so with other ids."""
+    folder = tmp_path / f"turned-{len(list(tmp_path.iterdir()))}"
+    folder.mkdir()
+    for number, (name, contents) in enumerate(files.items()):
+        (folder / name).write_bytes(contents[::-1] + bytes(number))
+    script = f"for name, size in {[(name, len(each)) for name, each in files.items()]}:\n"
+    script += "  open(name, 'wb').write(open('/turned/' + name, 'rb').read(size)[::-1])"
+    mounts = {"/turned": str(folder), **keys.pop("mounts", {})}
+    return {"run": [{"command": ["python3", "-c", script]}], "mounts": mounts, **keys}
+
+
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_files_that_were_crafted_to_have_one_id_stay_apart(simclock, tmp_path, kind):
+    small, large = twins(4096), twins(5 * MIB)
+    (tmp_path / "sent").write_bytes(large[0])
+    files = {
+        "a": {"small0": small[0], "small1": small[1], "large0": large[0], "large1": large[1], "again": large[1]},
+        "b": {"small0": small[1], "large0": large[1], "large1": large[0], "again": large[1]},
+    }
+    guests = {name: leaving_twins(tmp_path, each, kind=kind) for name, each in files.items()}
+    guests["a"]["mounts"]["/sent"] = str(tmp_path / "sent")
+    run = simclock.run({"duration": "60s", "guests": guests}, hosts=2, placement="spread")
+    out = tmp_path / "out"
+    for guest, each in files.items():
+        simclock("files", run.dir, guest, "**", "--out", out)
+        for name, contents in each.items():
+            assert (run.files(guest) / name).read_bytes() == contents, (guest, name)
+            assert (out / name).read_bytes() == contents, (guest, name)
+    assert (run.files("a") / "again").samefile(run.files("b") / "again")
+
+
+def test_large_files_of_a_scenario_that_were_crafted_to_have_one_id_are_refused(simclock, tmp_path):
+    for number, twin in enumerate(twins(MIB)):
+        (tmp_path / f"twin{number}").write_bytes(twin)
+    mounts = {f"/twin{number}": str(tmp_path / f"twin{number}") for number in range(2)}
+    scenario = {"duration": "1s", "guests": {"a": {"run": "cmp /twin0 /twin1", "mounts": mounts}}}
+    refusal = simclock("run", simclock.scenario_file(scenario), "--out", tmp_path / "out", status=2)
+    assert "twin1 differ but have the same XXH3 sums" in refusal.stderr

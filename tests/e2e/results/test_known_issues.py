@@ -10,10 +10,7 @@ from support.harness import ROOT
 TESTS_OF = {
     "Hard links": ["the_hosts_hard_links_are_one_file"],
     "An uncovered append": ["it_uncovers_an_append_that_reached_the_disk_without_its_size"],
-    "Wild pointers": [
-        "a_wild_store_to_the_workers_data_faults",
-        "a_vms_translations_and_command_line_are_out_of_reach",
-    ],
+    "Wild pointers": ["a_wild_store_to_the_workers_data_faults"],
     "Cache misses": [
         "short_spells_of_misses_in_a_long_loop_take_time",
         "a_short_pipeline_takes_the_same_work_at_any_speed",

@@ -19,7 +19,7 @@ def check_replica(run):
 def check_etcd(run):
     readers = ["member1", "member2", "member0", "member1", "member2"]
     assert run.stdout("client").splitlines() == ["member0 took 10 keys", *(f"{name} has 10 keys" for name in readers)]
-    assert all("restarting member" in run.stderr(f"member{index}") for index in range(3))
+    assert all(re.search("restarting (local )?member", run.stderr(f"member{index}")) for index in range(3))
 
 
 @pytest.mark.parametrize(

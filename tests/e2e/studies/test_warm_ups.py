@@ -198,3 +198,30 @@ def test_a_throwaway_run_makes_no_syncs(simclock):
     scenario = simclock.scenario_file("{duration: 2s, guests: {g: {run: echo hello}}}")
     Run(simclock, out, ["run", scenario, "--out", out], [*fault.wrapper, "SIMCLOCK_THROWAWAY_RUN=1"]).wait()
     assert fault.calls == []
+
+
+@pytest.mark.parametrize("wait, shared", [({"start": "2s"}, 4), ({"after": ["db"]}, 3)], ids=["start", "after"])
+def test_runs_share_the_time_before_a_command_that_differs(simclock, wait, shared):
+    scenario = {
+        "duration": "9s",
+        "vars": {"rate": 0},
+        "guests": {
+            "db": {"run": ["sh", "-c", "sleep 2; echo up; sleep 99"], "ready": {"prints": "up"}, "expect": "running"},
+            "load": {"run": "sh -c 'echo {{rate}} $RATE'", "env": {"RATE": "{{rate}}"}, **wait},
+        },
+    }
+    study = simclock.run(scenario, vary="vars.rate=1..4", cores=4096)
+    for rate, row in enumerate(csv.DictReader((study.dir / "runs.csv").open()), 1):
+        assert (study.dir / row["folder"] / "guests/load/stdout").read_text() == f"{rate} {rate}\n"
+        assert row["digest"] == simclock.run(scenario, set=f"vars.rate={rate}").digest
+    assert sum("from the study's warm-up" in log.read_text() for log in study.dir.glob("*.log")) == shared
+    simclock.run(scenario, until="2.5s", save="late", set="end_early=false")
+    late = simclock.run(scenario, set=["vars.rate=1", "end_early=false"], status=2, **{"from": "late"})
+    assert "differs from its own" in late.said
+
+
+def test_a_few_runs_that_differ_after_a_when_share_a_warm_up(simclock):
+    event = {"when": LEADING, "delay": "600ms", "guest": "db", "set": {"disk": {"fsync": "{{fsync}}"}}}
+    scenario = scenario_with(simclock, [event]) | {"vars": {"fsync": "1ms"}}
+    study = simclock.run(scenario, vary="vars.fsync=1ms,2ms,3ms", cores=4096)
+    assert "2 runs share their first" in study.said

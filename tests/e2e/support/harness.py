@@ -120,6 +120,13 @@ class Run:
     def summary(self):
         return json.loads((self.dir / "summary.json").read_text())
 
+    def earliest_restart_since_loss_of(self, host):
+        """In nanoseconds. A very busy machine may have starved any host before this one was lost for good."""
+        recoveries = self.summary["recoveries"]
+        losses = [at for at, each in enumerate(recoveries) if host in each["lost"].split(", ")]
+        assert losses, recoveries
+        return min(each["resumed_from_ns"] for each in recoveries[losses[-1] :])
+
     def chores(self, guest):
         usage = json.loads((self.dir / "usage.json").read_text())
         return next(each["chores"] for each in usage["guests"] if each["name"] == guest)
@@ -215,9 +222,10 @@ class Simclock:
         with self.held_at(after + min(length * 0.2, 10)):
             crashed = self.start(scenario, hosts=4, cores=1, checkpoint_every="50ms", host_timeout="2s", **options)
             wait_for(lambda: any(line["checkpoint_ns"] >= after * 1e9 for line in crashed.progress), "a checkpoint")
-            os.kill(next(host["pid"] for host in crashed.hosts if host["guests"]), signal.SIGKILL)
+            victim = next(host for host in crashed.hosts if host["guests"])
+            os.kill(victim["pid"], signal.SIGKILL)
         crashed.wait(status)
-        assert crashed.summary["recoveries"][0]["resumed_from_ns"] >= after * 1e9 > 0
+        assert crashed.earliest_restart_since_loss_of(victim["name"]) >= after * 1e9 > 0
         assert crashed.digest == plain.digest
         assert crashed.everything_guests_left() == plain.everything_guests_left()
         return crashed

@@ -5,6 +5,8 @@ import subprocess
 from support.harness import BUILD, PROGRAMS
 
 INCLUDES = [f"-iquote{folder}" for folder in sorted({header.parent for header in PROGRAMS.glob("*/*.h")})]
+# Programs of a line or two call `sleep` or `wait` without its header, which GCC 14 would refuse.
+WITHOUT_HEADERS = "-Wno-error=implicit-function-declaration"
 
 
 def c_source(name):
@@ -14,7 +16,7 @@ def c_source(name):
 def compile_c(simclock, source, *flags):
     """Returns the program's path, as a scenario names it."""
     program = simclock.fresh_path("program")
-    command = ["gcc", "-O1", "-pthread", "-D_GNU_SOURCE", *INCLUDES, *flags, "-xc", "-", "-o", program]
+    command = ["gcc", "-O1", "-pthread", "-D_GNU_SOURCE", WITHOUT_HEADERS, *INCLUDES, *flags, "-xc", "-", "-o", program]
     subprocess.run(command, input=source.encode(), check=True)
     return f"./{program.name}"
 

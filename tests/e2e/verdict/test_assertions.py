@@ -14,6 +14,13 @@ from support.verdicts import checked, finding
 KILL = {"at": "1s", "kill": "db"}
 
 
+@pytest.fixture(params=["process", "vm"])
+def kind(request):
+    if request.param == "vm":
+        request.getfixturevalue("vm_kernel")
+    return request.param
+
+
 def beside_a_sound_client(guest, *events):
     guests = {"db": guest, "other": shell(f"sleep 3; {says(report(True, 'other'))}")}
     return checked(guests, *events, check={"antithesis": list(guests)})
@@ -60,10 +67,11 @@ def test_assertions_are_judged_by_the_sdks_rules_despite_a_power_loss(simclock, 
     assert (fault or "no assertion was broken") in run.summary["checks"]["sdk"]["detail"]
 
 
-def test_assertions_outlive_a_hosts_crash_and_a_bad_line_fails(simclock):
+def test_assertions_outlive_a_hosts_crash_and_a_bad_line_fails(simclock, kind):
     scenario = asserting(
         simclock, [assertion("Always", "a", True)], [assertion("Always", "a", True), '{"antithesis_as']
     )
+    scenario["guests"]["db"]["kind"] = kind
     plain = simclock.run(scenario)
     assert simclock.check_crash_changes_nothing(scenario, plain).summary["checks"] == plain.summary["checks"]
     assert "cannot be read" in simclock.run(scenario, set="vars.n=1", status=1).said
@@ -110,15 +118,15 @@ int main(int count, char** words) {
 
 
 @pytest.mark.parametrize("user", ["guest", "root"])
-def test_an_sdk_that_sets_its_outputs_mode_and_never_flushes_is_heard(simclock, user):
-    guest = {"run": [compile_c(simclock, CPP_SDK), report(False)], "user": user, "expect": "running"}
+def test_an_sdk_that_sets_its_outputs_mode_and_never_flushes_is_heard(simclock, kind, user):
+    guest = {"kind": kind, "run": [compile_c(simclock, CPP_SDK), report(False)], "user": user, "expect": "running"}
     assert "'sound' was false" in finding(simclock, beside_a_sound_client(guest, KILL))
 
 
-def test_the_reports_of_two_processes_are_not_spliced(simclock):
+def test_the_reports_of_two_processes_are_not_spliced(simclock, kind):
     half = len(report(True)) // 2
     both = f"printf '{report(True)[:half]}'; sleep 1; echo '{report(True)[half:]}'"
-    simclock.run(beside_a_sound_client(shell(f"exec >>{OUTPUT}; ({both}) & ({both}); wait")))
+    simclock.run(beside_a_sound_client(shell(f"exec >>{OUTPUT}; ({both}) & ({both}); wait", kind=kind)))
 
 
 def test_a_studys_run_that_reports_nothing_fails(simclock):
@@ -179,17 +187,17 @@ SURROUNDINGS = {
 
 @pytest.mark.parametrize("holds", [True, False])
 @pytest.mark.parametrize("surroundings", SURROUNDINGS)
-def test_an_sdk_is_heard_whatever_the_image_or_environment_holds(simclock, surroundings, holds):
+def test_an_sdk_is_heard_whatever_the_image_or_environment_holds(simclock, kind, surroundings, holds):
     subprocess.run(["cc", "-shared", "-xc", "-", "-o", "stub.so"], input=STUB, text=True, check=True)
     prefix, keys = SURROUNDINGS[surroundings]
     sdk = compile_c(simclock, SDK)
-    guests = {"db": shell(f"{prefix} {sdk} '{report(holds)}'", files=[sdk], **keys)}
+    guests = {"db": shell(f"{prefix} {sdk} '{report(holds)}'", kind=kind, files=[sdk], **keys)}
     found = finding(simclock, checked(guests, check={"antithesis": "db"}))
     assert found.startswith("passed" if holds else "failed") and ("was false" in found) != holds
 
 
 @pytest.mark.parametrize("folder", [None, "/home/guest", "/var/antithesis"])
-def test_a_script_may_append_its_reports_to_sdk_jsonl(simclock, folder):
+def test_a_script_may_append_its_reports_to_sdk_jsonl(simclock, kind, folder):
     script = f"echo '{report(False)}' >>$ANTITHESIS_OUTPUT_DIR/sdk.jsonl; true"
-    guest = shell(script, env={"ANTITHESIS_OUTPUT_DIR": folder} if folder else {})
+    guest = shell(script, kind=kind, env={"ANTITHESIS_OUTPUT_DIR": folder} if folder else {})
     assert "was false" in finding(simclock, beside_a_sound_client(guest))

@@ -105,6 +105,7 @@ def test_even_root_writes_only_to_its_own_disk(simclock, tmp_path):
     target.write_text("the host's")
     script = f"""
         echo own >/usr/written-in-a-vm && cat /usr/written-in-a-vm
+        export LIBMOUNT_FORCE_MOUNT2=always  # Only the old call gives hostfs a bare path.
         mkdir /host && mount -t hostfs -o rw,{tmp_path} none /host; mount -o remount,rw /host
         cat /host/target; ! echo changed >/host/target
     """
@@ -201,7 +202,7 @@ def test_a_mixed_run_has_one_digest_on_any_hosts_and_across_a_crash(simclock):
         wait_for(lambda: any(line["checkpoint_ns"] > 2e9 for line in run.progress), "a checkpoint under load")
         os.kill(run.hosts[1]["pid"], signal.SIGKILL)
     assert run.wait().digest == reference.digest
-    assert run.summary["recoveries"][0]["resumed_from_ns"] > 2e9
+    assert run.earliest_restart_since_loss_of("host1") > 2e9
     run.verify()
 
 

@@ -11,7 +11,7 @@ import pytest
 from support.harness import PROGRAMS, wait_for
 from support.open_bugs import on_the_way, open_bug
 from support.small_programs import c_source, compile_c
-from support.vm_harness import check_conformance, kernels_of, python, status_of, vm
+from support.vm_harness import check_conformance, kernels_of, python, vm
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
@@ -275,7 +275,7 @@ def test_an_endless_walk_over_scattered_pages_is_called_stuck_on_time(simclock):
 
 
 def test_scattered_pages_that_the_host_can_map_are_read_with_no_fault(simclock):
-    """Only stops on the host make the walk slow, and their count does not depend on how quick or busy that is."""
+    """Only faults on the host make the walk slow, and their count does not depend on how quick or busy that is."""
     pages = 20_000
     program = compile_c(simclock, WALKER, f"-DPAGES={pages}", "-DALARM=0", "-DCALL=0", "-DREST=2")
     scenario = {"duration": "60s", "guests": {"box": running(program, memory="1GiB", cpu="free")}}
@@ -284,8 +284,9 @@ def test_scattered_pages_that_the_host_can_map_are_read_with_no_fault(simclock):
         wait_for(lambda: run.status is not None or any(line["virtual_ns"] >= 1e9 for line in run.progress), "the walk")
         assert run.status is None, run.said
         walker = max(kernels_of(run), key=lambda pid: Path(f"/proc/{pid}/maps").read_text().count("vm-memory"))
-        # The first touch of a page takes three, and the 30 million reads may take none. Pricing them takes about 20,000.
-        assert pages < status_of(walker, "voluntary_ctxt_switches") < 4 * pages + 20_000
+        faults = int(Path(f"/proc/{walker}/stat").read_text().rpartition(")")[2].split()[7])
+        # The first touch of a page takes two, and the 30 million reads may take none.
+        assert pages < faults < 3 * pages
     run.wait()
 
 

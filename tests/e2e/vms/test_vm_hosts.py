@@ -16,21 +16,18 @@ from support.vm_harness import compile_into, kernels_of, one_vm, status_of, vm
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
-# It is silent until its end, and forks all the time.
+# It is silent until its end, and forks all the time. At its end it needs more processes at once than before.
 JOB = "perl -e 'for (1..40) { select undef, undef, undef, 0.1; system(q(true)) == 0 or die }'; echo $? | tee result"
+JOB += "; for each in $(seq 9); do sleep 1 & done; wait"
 
 
-def size_of_mappings(pid, other_than):
-    lines = [line for line in Path(f"/proc/{pid}/maps").read_text().splitlines() if other_than not in line]
-    return sum(int(end, 16) - int(start, 16) for start, end in (line.split()[0].split("-") for line in lines))
+def size_of_kernels_mappings(pid):
+    ranges = [line.split()[0].split("-") for line in Path(f"/proc/{pid}/maps").read_text().splitlines()]
+    return sum(int(end, 16) - int(start, 16) for start, end in ranges if int(start, 16) >= 1 << 46)
 
 
 def command_of(pid):
     return Path(f"/proc/{pid}/cmdline").read_text()
-
-
-def switches_of(pid):
-    return status_of(pid, "voluntary_ctxt_switches") + status_of(pid, "nonvoluntary_ctxt_switches")
 
 
 def kernel_and_worker_of(run):
@@ -38,7 +35,7 @@ def kernel_and_worker_of(run):
     for pid in kernels_of(run):
         with contextlib.suppress(OSError):
             parent = status_of(pid, "PPid")
-            if "time-travel" in command_of(pid) and "simclock-worker" in command_of(parent):
+            if command_of(pid).startswith("linux\0") and "simclock-worker" in command_of(parent):
                 return pid, parent
     return None, None
 
@@ -109,18 +106,18 @@ def test_what_the_host_does_to_a_vms_processes_is_recovered_from(simclock, victi
     assert hurt.stdout("box") == (hurt.files("box") / "result").read_text() == "0\n"
 
 
-def test_a_vm_that_is_killed_while_it_is_repeated_is_repeated_again(simclock):
-    scenario = one_vm("perl -e 'select undef, undef, undef, 0.0001 for 1..100000'; echo done | tee result")
-    with simclock.held_at(13):
+def test_a_vm_that_is_killed_again_as_it_is_restored_goes_on(simclock):
+    scenario = one_vm("perl -e 'select undef, undef, undef, 0.01 for 1..500'; echo done | tee result")
+    with simclock.held_at(3):
         run = simclock.start(scenario, hosts=2, cores=1, checkpoint_every="50ms")
-        wait_for(lambda: any(line["checkpoint_ns"] >= 12e9 for line in run.progress), "a checkpoint")
+        wait_for(lambda: any(line["checkpoint_ns"] >= 2e9 for line in run.progress), "a checkpoint")
         first, worker = kernel_and_worker_of(run)
-        switches = switches_of(first)
         os.kill(worker, signal.SIGKILL)
-        second = wait_for(lambda: (kernel := kernel_of(run)) != first and kernel, "the VM to boot again")
-        assert switches_of(second) < switches / 2
+        second = wait_for(lambda: (kernel := kernel_of(run)) != first and kernel, "the VM to be restored")
         os.kill(second, signal.SIGKILL)
     assert run.wait().stdout("box") == (run.files("box") / "result").read_text() == "done\n"
+    assert run.digest == simclock.run(scenario).digest
+    assert run.summary["recoveries"][0]["resumed_from_ns"] >= 2e9
 
 
 def test_pauses_of_the_host_while_a_vm_boots_change_nothing(simclock):
@@ -165,7 +162,7 @@ for turn in range(3):
         cramped = simclock.start(scenario, cores=1)
         wait_until(cramped, 2)
         for pid in children_of(kernel_of(cramped)):  # The host refuses them as it does past its limit on mappings.
-            limit = size_of_mappings(pid, other_than="vm-memory") + (32 << 20)
+            limit = size_of_kernels_mappings(pid) + (32 << 20)
             resource.prlimit(pid, resource.RLIMIT_AS, (limit, limit))
     assert cramped.wait().stdout("box") == roomy.stdout("box")
     assert cramped.digest == roomy.digest and cramped.summary["recoveries"] == []
@@ -196,6 +193,17 @@ def test_a_host_that_must_randomise_addresses_is_refused(simclock, tmp_path):
     assert "host0" in run.said and "personality" in run.said and not (out / "summary.json").exists()
 
 
+def test_a_host_that_refuses_ptrace_gives_the_same_result(simclock):
+    scenario = one_vm("trap 'echo caught' USR1; kill -USR1 $$; head -n 2 /proc/meminfo")
+    plain = simclock.run(scenario, cores=1)
+    out = simclock.fresh_path("results")
+    words = ["run", simclock.scenario_file(scenario), "--out", out, "--cores", "1"]
+    refuser = compile_c(simclock, c_source("without_personality.c").replace("SYS_personality", "SYS_ptrace"))
+    run = Run(simclock, out, words, [refuser]).wait()
+    assert run.stdout("box") == plain.stdout("box") and run.stdout("box").startswith("caught\nMemTotal")
+    assert run.digest == plain.digest and run.summary["recoveries"] == []
+
+
 @pytest.mark.parametrize("kind", ["process", "vm"])
 def test_only_vms_are_refused_where_memory_may_not_become_executable(simclock, kind):
     out = simclock.fresh_path("results")
@@ -208,7 +216,9 @@ def test_only_vms_are_refused_where_memory_may_not_become_executable(simclock, k
 
 
 def test_the_tree_that_a_vm_is_formatted_from_shows_no_device_of_the_host(simclock):
-    script = "mkdir /host && mount -t hostfs -o /. none /host && cd /host && find dev proc run sys -maxdepth 1"
+    # A newer mount passes its options one by one, and hostfs takes a bare path only in the old call.
+    mount = "LIBMOUNT_FORCE_MOUNT2=always mount -t hostfs -o /. none /host"
+    script = f"mkdir /host && {mount} && cd /host && find dev proc run sys -maxdepth 1"
     run = simclock.run(one_vm(script + " && ! test -e sys/dev/block", user="root"))
     assert run.stdout("box").split() == ["dev", "proc", "run", "sys"]
 
@@ -221,7 +231,8 @@ def test_many_vms_on_a_cluster_survive_the_loss_of_a_host(simclock, make_rig):
     with simclock.held_at(3):
         run = rig.start(scenario, cores=1, checkpoint_every="50ms", host_timeout="2s")
         wait_for(lambda: any(line["checkpoint_ns"] >= 2e9 for line in run.progress), "a checkpoint")
-        rig.kill_agent(next(number for number, host in enumerate(run.hosts) if host["guests"]))
+        victim = next(number for number, host in enumerate(run.hosts) if host["guests"])
+        rig.kill_agent(victim)
     assert run.wait().digest == on_one_worker.digest
-    assert run.summary["recoveries"][0]["resumed_from_ns"] >= 2e9
+    assert run.earliest_restart_since_loss_of(f"host{victim}") >= 2e9
     assert run.everything_guests_left() == on_one_worker.everything_guests_left()

@@ -1,26 +1,16 @@
 """A VM's vector registers have one size and layout, whatever the host's CPU keeps."""
 
 import re
+import subprocess
 
 import pytest
 
-from support.harness import Run
+from support.harness import ROOT
 from support.host_cpu import HAS_AVX_512
 from support.small_programs import c_source, compile_c
 from support.vm_harness import one_vm
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
-
-
-def test_a_host_with_amx_gives_the_same_result(simclock):
-    scenario = one_vm("trap 'echo caught' USR1; kill -USR1 $$; head -n 2 /proc/meminfo")
-    plain = simclock.run(scenario, cores=1)
-    out = simclock.fresh_path("results")
-    words = ["run", simclock.scenario_file(scenario), "--out", out, "--cores", "1"]
-    run = Run(simclock, out, words, [compile_c(simclock, c_source("vms/host_with_amx.c"))]).wait()
-    assert all(int(count) > 100 for count in re.search(r"set (\d+) times and read (\d+) times", run.said).groups())
-    assert run.stdout("box") == plain.stdout("box") and run.stdout("box").startswith("caught\nMemTotal")
-    assert run.digest == plain.digest and run.summary["recoveries"] == []
 
 
 def test_a_signal_frame_has_avx_512_where_intel_documents_it(simclock):
@@ -29,3 +19,10 @@ def test_a_signal_frame_has_avx_512_where_intel_documents_it(simclock):
     # The last word of k1, of zmm2's upper half and of zmm17.
     expected = ["components 0xe7", f"{1088 + 8} kept", f"{1152 + 3 * 32 - 8} kept", f"{1664 + 2 * 64 - 8} kept"]
     assert run.stdout("box").splitlines() == ([*expected, "status 0"] if HAS_AVX_512 else ["status 132"])
+
+
+def test_the_areas_of_hosts_with_amx_or_other_offsets_are_converted_both_ways(simclock):
+    conversions = (ROOT / "src/guest/vm/linux/board/vector_state.c").read_text()
+    conversions = re.sub(r'#include (<linux/.*|<registers.h>|"board.h")', "", conversions)
+    source = c_source("vms/other_vector_layouts.c.in").replace("// VECTOR_STATE", conversions)
+    subprocess.run(compile_c(simclock, source), check=True)

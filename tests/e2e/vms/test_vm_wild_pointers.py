@@ -1,8 +1,10 @@
 """A VM's program cannot reach what its process on the host has beyond the program's own addresses."""
 
+import subprocess
+
 import pytest
 
-from support.open_bugs import open_bug, output_of
+from support.open_bugs import output_of
 from support.small_programs import c_source, compile_c
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -22,7 +24,17 @@ def test_the_hosts_stack_and_clock_are_out_of_reach(simclock):
     assert readable_in(simclock, *ranges) == "done"
 
 
-@open_bug("a VM's translated code does not check addresses")
-@pytest.mark.parametrize("page", [0x5A5A00000000, COMMAND_LINE], ids=hex)
-def test_a_vms_translations_and_command_line_are_out_of_reach(simclock, page):
-    assert readable_in(simclock, (page, page + 1)) == "done"
+def test_the_kernel_and_the_translations_are_out_of_reach_in_every_way(simclock):
+    kernel, translations = 0x59B700000000, 0x5A5A00000000
+    # Its code, variables and memory; the link, the translations, the probes, the directory and the shared programs.
+    ours = [kernel + size * MIB for size in (1, 9, 100)]
+    ours += [translations + size * MIB for size in (-1, 0, 4 << 10, 8 << 10, 136 << 10)] + [COMMAND_LINE]
+    program = compile_c(simclock, c_source("vms/wild_ways.c"))
+    assert output_of(simclock, {"kind": "vm", "run": [program, *map(hex, ours)]}) == "done"
+
+
+def test_a_program_has_the_registers_that_its_translations_borrow(simclock, tmp_path):
+    program = compile_c(simclock, c_source("vms/borrowed_registers.c"))
+    native = subprocess.check_output(tmp_path / program, text=True)
+    assert native.count("signal") == 5
+    assert output_of(simclock, {"kind": "vm", "run": program}) == native.strip()

@@ -17,6 +17,31 @@ TEST_P(TheStorm, LosesNothingAndTellsTheTruth) {
 
 INSTANTIATE_TEST_SUITE_P(, TheStorm, testing::Range<uint64_t>(0, 6));
 
+// A seed takes another course once the protocol changes, so each also has a test of its own in the folder above.
+TEST(TheStormsSeeds, ThatOnceFailedPass) {
+  for (const uint64_t seed : {823247, 825501}) {
+    for_each_seed(
+        1, [](uint64_t) { Storm().blow(); }, seed);
+  }
+}
+
+class TheStormOfMoves : public TheStorm {};
+
+TEST_P(TheStormOfMoves, LosesNothingAndTellsTheTruth) {
+  constexpr uint64_t kSeeds = 15;
+  Tally completed;
+  Tally kept;
+  for_each_seed(kSeeds, [&](uint64_t) {
+    Storm storm(Storm::Season::kOfMoves);
+    completed += storm.blow() ? 1 : 0;
+    kept += toy_guests().guests_kept > 0 ? 1 : 0;
+  });
+  completed.expect_at_least(kSeeds * 4 / 5);
+  kept.expect_at_least(kSeeds / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(, TheStormOfMoves, testing::Values(0));
+
 TEST(TheStormsSeeds, RepeatTurnForTurn) {
   std::array<Tally, 2> turns;
   std::vector<Bytes> litter;

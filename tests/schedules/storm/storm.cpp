@@ -44,6 +44,9 @@ Storm::Climate Storm::draw_climate() {
                  &Storm::harm_disk},
        .host_counts = {2, 3, 3, 4, 5},
        .least_bouts = 3},
+      {.deeds = {&Storm::free_hosts, &Storm::free_hosts, &Storm::free_hosts, &Storm::roll_back, &Storm::crash_host},
+       .host_counts = {3, 3, 4, 5},
+       .least_bouts = 3},
       {.deeds = {&Storm::abandon_host, &Storm::crash_host, &Storm::collect, &Storm::harm_disk},
        .host_counts = {3, 4, 5},
        .least_bouts = 3,
@@ -59,7 +62,18 @@ Storm::Climate Storm::draw_climate() {
   return world().random.chance(0.4) ? plain : any_of(others);
 }
 
-Storm::Storm() : schedule_(schedule_of(any_of(climate_.host_counts))) {
+Storm::Climate Storm::climate_of_moves() {
+  const std::array troubles{&Storm::crash_host, &Storm::kill_workers,   &Storm::hang_host, &Storm::strike_rack,
+                            &Storm::cut_hosts,  &Storm::strike_command, &Storm::slow_disk};
+  return {.deeds = {&Storm::drain, &Storm::drain, &Storm::add, any_of(troubles), any_of(troubles)},
+          .host_counts = {4, 4, 5, 6},
+          .least_bouts = 2,
+          .has_large_guests = true};
+}
+
+Storm::Storm(Season season)
+    : climate_(season == Season::kOfMoves ? climate_of_moves() : draw_climate()),
+      schedule_(schedule_of(any_of(climate_.host_counts))) {
   schedule_.chance_of_a_trial = 0;
   schedule_.on_order = [this](const Order& order) {
     orders_seen_.insert(order.body.index());
@@ -80,8 +94,14 @@ Storm::Storm() : schedule_(schedule_of(any_of(climate_.host_counts))) {
 
 void Storm::draw_cluster() {
   guests_.count = random_.chance(climate_.one_guest) ? 1 : 2 + random_.below(4);
+  if (climate_.has_large_guests) {
+    guests_.count = 2 * hosts_.size();
+    guests_.image_bytes = 10 << 20;
+    schedule_.settings.placement = engine::Placement::kSpread;
+  }
   guests_.repeat = !random_.chance(climate_.measured);
   guests_.intervals = 40;
+  guests_.have_files = random_.chance(0.3);
   guests_.time_for_interval = 200ms + schedule_.up_to(600ms);
   schedule_.settings.checkpoint_every = 1ms + schedule_.up_to(guests_.repeat ? 3s : 1s);
   copies_ = hosts_.size() > 2 && random_.chance(0.25) ? 3 : 2;

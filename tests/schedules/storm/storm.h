@@ -9,7 +9,9 @@ namespace simclock::schedules {
 
 class Storm {
  public:
-  Storm();
+  enum class Season : uint8_t { kAny, kOfMoves };
+
+  explicit Storm(Season season = Season::kAny);
 
   // Returns whether the run has completed under its own id, which only a loss beyond the promises may prevent.
   bool blow();
@@ -32,6 +34,7 @@ class Storm {
     HostId host;
     Disk::File files;
     Duration taken_at;
+    bool is_one_of_two = false;
   };
   static constexpr size_t kMostHosts = 10;
   using Deed = void (Storm::*)();
@@ -40,6 +43,7 @@ class Storm {
     std::vector<Deed> deeds;
     std::vector<size_t> host_counts;
     uint64_t least_bouts = 1;
+    bool has_large_guests = false;  // Two to a host, so that a move keeps some and copies others ahead.
     // The rest are chances.
     double racks = 0.3;
     double one_guest = 0.4;
@@ -50,6 +54,7 @@ class Storm {
 
   // storm.cpp: the course of the storm.
   static Climate draw_climate();
+  static Climate climate_of_moves();
   void draw_cluster();
   void draw_deeds();
   void bout();
@@ -150,7 +155,7 @@ class Storm {
     return *std::next(std::begin(range), world().random.below(std::size(range)));
   }
 
-  Climate climate_ = draw_climate();
+  Climate climate_;
   Schedule schedule_;
   World& world_ = schedule_.world;
   Random& random_ = schedule_.random;

@@ -164,29 +164,31 @@ void Storm::take_snapshots() {
       (!snapshots_.contains(chronicle_.voters()) || random_.chance(0.2))) {
     const HostId host = random_.chance(0.6) ? *chronicle_.voters().begin() : schedule_.any_host();
     narrate([&] { return "a snapshot is taken of " + host_name(host); });
-    snapshots_[chronicle_.voters()] = {host, hosts_[host]->disk.back_up(), world_.age()};
+    snapshots_[chronicle_.voters()] = {host, hosts_[host]->disk.back_up(), world_.age(),
+                                       undrained_hosts(Audit::vote_of(*hosts_[host]).ledger().charter).size() == 2};
   }
 }
 
 void Storm::roll_back() {
-  const auto [host, files, taken_at] = any_of(snapshots_).second;
+  const auto [host, files, taken_at, is_one_of_two] = any_of(snapshots_).second;
+  const Version committed = schedule_.ledger().last_commit.value_or(Version{});
+  // It can be a majority only by a tie, or beside a host that was left out.
+  bool may_fork = is_one_of_two;
+  for (HostId other = 0; other < hosts_.size(); ++other) {
+    const Vote vote = Audit::vote_of(*hosts_[other]);
+    may_fork |= other != host && vote.promised > Epoch{} &&
+                (vote.version().epoch < committed.epoch || !chronicle_.voters().contains(other));
+  }
   // After a fork the storm goes on in empty folders, which would lack what has been freed.
-  if (archives_ > 0 || !running({Verb::kFree}).empty() || !may_harm(host)) {
+  if ((may_fork && (archives_ > 0 || !running({Verb::kFree}).empty())) || !may_harm(host)) {
     return;
   }
   narrate([&, host = host, at = taken_at] { return fmt::format("host{} goes back to {} s", host, in_seconds(at)); });
-  const Version committed = schedule_.ledger().last_commit.value_or(Version{});
   const uint64_t disk = Audit::vote_of(*hosts_[host]).disk;
   schedule_.roll_back(host, files);
   // The snapshot is from before a wipe, whose empty disk may have retired it.
   chronicle_.may_displace_hosts |= Audit::vote_of(*hosts_[host]).disk != disk;
-  // It can be a majority only by a tie, or beside a host that was left out.
-  audit_.may_fork |= undrained_hosts(Audit::vote_of(*hosts_[host]).ledger().charter).size() == 2;
-  for (HostId other = 0; other < hosts_.size(); ++other) {
-    const Vote vote = Audit::vote_of(*hosts_[other]);
-    audit_.may_fork |= other != host && vote.promised > Epoch{} &&
-                       (vote.version().epoch < committed.epoch || !chronicle_.voters().contains(other));
-  }
+  audit_.may_fork |= may_fork;
   schedule_.start_agent(host);
   if (random_.chance(0.6)) {
     Hosts backward = hosts_that_are_not(Role::kRetired);
@@ -279,10 +281,15 @@ void Storm::move_host() {
   if (!troubled_.empty() || whole_.size() < 3 || !is_bearable() || is_being_changed(host) || leaving_.contains(host)) {
     return;
   }
+  const bool was_disturbed = disturbances_ > 0;
   trouble(host);
   world_.cut_power(*hosts_[host]);
   Hosts drained = hosts_that_are(Role::kDrained);
   std::erase_if(drained, [&](HostId each) { return each == host || is_being_changed(each); });
+  // A command that is under way may have yet to call that address, for which its file would then name a wrong rack.
+  if (was_disturbed && names_racks_ && !chronicle_.racks.empty()) {
+    std::erase_if(drained, [&](HostId each) { return chronicle_.racks.at(each) != chronicle_.racks.at(host); });
+  }
   if (drained.empty()) {
     hosts_[host]->name = new_address_for(*hosts_[host]);
   } else {

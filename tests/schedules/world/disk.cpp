@@ -91,6 +91,7 @@ int Disk::begin() {
   while (scheduler_.now < hangs_until) {
     scheduler_.wait(&hangs_until, hangs_until);
   }
+  has_been_harmed |= failure_chance > 0;
   return failure_chance > 0 && random_.chance(failure_chance) ? -EIO : 0;
 }
 
@@ -153,6 +154,7 @@ int Disk::sync(Inode& inode) {
   const Duration longest = random_.chance(kChanceOfALongSync) ? 150ms : sync_time;
   scheduler_.sleep(Duration(random_.below(longest.count())) + added_sync_time);
   const bool is_to_fail = syncs_to_fail > 0 && bytes != before && may_fail(inode);
+  has_been_harmed |= is_to_fail;
   syncs_to_fail -= is_to_fail ? 1 : 0;
   if (const int error = is_to_fail ? -EIO : begin_writing()) {
     if (inode.bytes.size() > inode.synced_bytes.size()) {
@@ -226,6 +228,7 @@ void Disk::keep_some_bytes(Inode& file) {
 }
 
 void Disk::lose_power() {
+  has_lost_power = true;
   settle([this](Inode& inode) {
     keep_some_bytes(inode);
     inode.entries = inode.synced_entries;

@@ -83,6 +83,8 @@ class Disk {
   double failure_chance = 0;   // Of each read, write and sync.
   uint32_t syncs_to_fail = 0;  // The next so many that have bytes to write.
   std::function<bool(const Inode&)> may_fail = [](const Inode&) { return true; };  // Only these count for that.
+  bool has_been_harmed = false;  // Since it was made, by more than a power loss or a lack of room.
+  bool has_lost_power = false;   // Since a test last cleared this.
   mutable bool shows_only_synced = false;
   uint64_t writes = 0;  // Each wakes those who wait on this.
 

@@ -163,6 +163,11 @@ SIMCLOCK_FAKE(getentropy, uint8_t* bytes, size_t count) {
   return 0;
 }
 
+SIMCLOCK_FAKE(getrandom, uint8_t* bytes, size_t count) {
+  world().random.fill({bytes, count});
+  return static_cast<long>(count);
+}
+
 SIMCLOCK_FAKE(get_nprocs) { return world().machine().cores; }
 SIMCLOCK_FAKE(sched_setaffinity) { return 0; }
 SIMCLOCK_FAKE(sched_getaffinity, pid_t, size_t size, cpu_set_t* allowed) {

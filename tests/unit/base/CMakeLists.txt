@@ -1,1 +1,1 @@
-simclock_unit_tests(base LINKS simclock_base)
+simclock_unit_tests(base LINKS simclock_crypto)

@@ -1,8 +1,10 @@
-#include "cluster/coordinator/balancer.h"
+#include "cluster/coordinator/planning/balancer.h"
 
 #include <gtest/gtest.h>
 
-#include "cluster/coordinator/account.h"
+#include <utility>
+
+#include "cluster/coordinator/reporting/account.h"
 
 namespace simclock::cluster {
 namespace {
@@ -14,7 +16,7 @@ class BalancerTest : public testing::Test {
     for (HostId host = 0; host < 4; ++host) {
       plan.workers.push_back({host, {3 * host, 3 * host + 1, 3 * host + 2}});
     }
-    balancer.begin_epoch(plan, now);
+    balancer.begin_epoch(plan);
   }
 
   // Each guest needs a third of a core, and host 0 gets `share` of its own. Returns whether guests were moved.
@@ -75,9 +77,9 @@ TEST_F(BalancerTest, DoesNotTakeAnIdleHostThatWakesLateForASlowOne) {
   EXPECT_EQ(measured.value_or(Measurements{}).speed.at(1), 1);
 }
 
-TEST_F(BalancerTest, SitsOutSlowSpellsThatCostLessThanAMove) {
+TEST_F(BalancerTest, SitsOutSlowSpellsThatTooFewReadingsShow) {
   for (int spell = 0; spell < 10; ++spell) {
-    EXPECT_FALSE(run(2s, 0.2));
+    EXPECT_FALSE(run(1s, 0.2));
     EXPECT_FALSE(run(6s, 1));
   }
 }
@@ -92,20 +94,12 @@ TEST_F(BalancerTest, TakesNoAccountOfTheTimeThatCheckpointsHoldTheClock) {
 
 TEST_F(BalancerTest, WaitsLongerWhenThereIsMoreToMove) {
   heartbeats[1].usage.memory_bytes = 6'000'000'000;
-  EXPECT_FALSE(run(20s, 0.2));
+  EXPECT_FALSE(run(15s, 0.2));
   EXPECT_TRUE(run(30s, 0.2));
 }
 
-TEST_F(BalancerTest, CountsThatVmsWouldRunAgainFromTheirBoot) {
-  balancer = Balancer({.are_vms = std::vector(12, true)});
-  balancer.begin_epoch(plan, now);
-  EXPECT_FALSE(run(60s, 1));
-  EXPECT_FALSE(run(60s, 0.2));
-  EXPECT_TRUE(run(120s, 0.2));
-}
-
 TEST_F(BalancerTest, StaysIfTheRunEndsBeforeAMoveWouldPay) {
-  left = 500ms;
+  left = 50ms;
   EXPECT_FALSE(run(30s, 0.2));
   left = 5s;
   EXPECT_TRUE(run(2s, 0.2));
@@ -114,9 +108,25 @@ TEST_F(BalancerTest, StaysIfTheRunEndsBeforeAMoveWouldPay) {
 TEST_F(BalancerTest, TakesBackAMoveThatDidHarm) {
   EXPECT_TRUE(run(20s, 0.2));
   measured.reset();
-  balancer.begin_epoch(plan, now);
+  balancer.begin_epoch(plan);
   EXPECT_TRUE(run(30s, 0.1));
   EXPECT_TRUE(measured.value_or(Measurements{{1}}).guest_load.empty());
+}
+
+TEST_F(BalancerTest, TakesBackAMoveThatGainedNothingAndWaitsEverLongerToTryAgain) {
+  WallTime::duration last_wait{};
+  for (int round = 0; round < 3; ++round) {
+    const WallTime began = now;
+    ASSERT_TRUE(run(600s, 0.2));
+    EXPECT_GT(now - began, std::exchange(last_wait, now - began));
+    measured.reset();
+    balancer.begin_epoch(plan);
+    ASSERT_TRUE(run(5s, 0.19));
+    const Measurements way_back = std::exchange(measured, std::nullopt).value_or(Measurements{});
+    ASSERT_EQ(way_back.back_to.size(), 4U);
+    EXPECT_EQ(way_back.back_to[0].guests, plan.workers[0].guests);
+    balancer.begin_epoch(plan);
+  }
 }
 
 TEST_F(BalancerTest, StaysIfNoPlanIsBetter) {
@@ -127,7 +137,7 @@ TEST_F(BalancerTest, StaysIfNoPlanIsBetter) {
 // Two hosts of one worker. The first has two guests that fill its core, and the second has one that does nothing.
 class IdleHostTest : public testing::Test {
  protected:
-  IdleHostTest() { balancer.begin_epoch(lopsided, now); }
+  IdleHostTest() { balancer.begin_epoch(lopsided); }
 
   // For the share `held_up` of the time, the idle worker neither computes nor waits for the other.
   bool moves_within(Duration span, double held_up, const engine::Plan& alternative) {
@@ -162,6 +172,13 @@ class IdleHostTest : public testing::Test {
 
 TEST_F(IdleHostTest, DoesNotTakeAWorkerThatIsHeldUpForABusyOne) { EXPECT_TRUE(moves_within(10s, 0.7, even)); }
 
+TEST_F(IdleHostTest, GetsNothingWhileItsGuestsHaveYetToStart) {
+  heartbeats[1].progress.workers = {{.worker = 1, .guests_yet_to_start = 1}};
+  EXPECT_FALSE(moves_within(60s, 0, even));
+  heartbeats[1].progress.workers[0].guests_yet_to_start = 0;
+  EXPECT_TRUE(moves_within(10s, 0, even));
+}
+
 TEST_F(IdleHostTest, ForgetsOneStallOfAHostThatWakesLate) {
   EXPECT_FALSE(moves_within(2s, 0, lopsided));
   heartbeats[1].usage.absent += 800ms;
@@ -185,7 +202,7 @@ TEST_F(IdleHostTest, MovesAlthoughEveryFifthReadingShowsNoGain) {
 // Two hosts of one worker with two guests. At any time the guests of one host fill its core, and the others are idle.
 bool moves_if_the_busy_host_changes_every(Duration spell) {
   Balancer balancer;
-  balancer.begin_epoch({.workers = {{0, {0, 1}}, {1, {2, 3}}}}, {});
+  balancer.begin_epoch({.workers = {{0, {0, 1}}, {1, {2, 3}}}});
   const engine::Plan first_parted{.workers = {{0, {0}}, {1, {1, 2, 3}}}, .predicted_slowdown = 0.5};
   const engine::Plan second_parted{.workers = {{0, {0, 1, 2}}, {1, {3}}}, .predicted_slowdown = 0.5};
   const auto part_the_busier_pair = [&](const Measurements& so) {
@@ -216,7 +233,7 @@ TEST(LumpyLoad, IsNoReasonToMove) {
 // Four hosts whose guests do next to nothing, and whose clocks wait for `task`.
 bool gathers_guests(Task task, bool shares_memory) {
   Balancer balancer;
-  balancer.begin_epoch({.workers = {{0, {0}}, {1, {1}}, {2, {2}}, {3, {3}}}, .shares_memory = shares_memory}, {});
+  balancer.begin_epoch({.workers = {{0, {0}}, {1, {1}}, {2, {2}}, {3, {3}}}, .shares_memory = shares_memory});
   const auto gather = [](const Measurements&) {
     return engine::Plan{.workers = {{0, {0, 1, 2, 3}}}, .predicted_slowdown = 0.04};
   };
@@ -247,7 +264,7 @@ class WidthTest : public testing::Test {
       heartbeat.progress.workers.push_back({.worker = worker});
     }
     wide = plan;
-    balancer.begin_epoch(plan, now);
+    balancer.begin_epoch(plan);
   }
 
   // Each guest is seen running at `sightings` of every 20 looks.

@@ -48,7 +48,7 @@ class CoreKeeperTest : public testing::Test, public CoreKeeper::Machine {
   }
   void give_up(int core) override { unclaimed.insert(core); }
 
-  CoreScheduler::Cores cores{std::array{0, 1, 2, 3}, CoreScheduler::Sharing::kPinned};
+  CoreScheduler::Cores cores{std::array{0, 1, 2, 3}};
   std::array<CoreScheduler::Place, kWorkers> places;
   CoreScheduler scheduler{cores, places};
   std::map<int, CoreKeeper::Waits> waits;

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
-#include "cluster/coordinator/plan_source.h"
+#include "cluster/coordinator/planning/plan_source.h"
 #include "scenario/load.h"
 
 namespace simclock::cluster {

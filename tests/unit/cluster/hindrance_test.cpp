@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "cluster/coordinator/hindrance_tally.h"
+#include "cluster/coordinator/reporting/hindrance_tally.h"
 
 namespace simclock::cluster {
 namespace {

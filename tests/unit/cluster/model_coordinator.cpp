@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "cluster/coordinator/room_request.h"
+#include "cluster/coordinator/planning/room_request.h"
 #include "cluster/protocol/lineage.h"
 #include "engine/plan/dealing.h"
 

@@ -173,6 +173,7 @@ void Hosts::carry_out(HostId host, uint64_t connection, const Order& order, cons
                  [](const Release&) {},
                  [](const Merge&) {},
                  [](const ExpectBeats&) {},
+                 [](const Dismiss&) {},
                  [&](const Commit& commit) {
                    if (vote.accept(commit.ledger, commit.manifest)) {
                      tell(host, Accepted{commit.ledger.version.sequence});

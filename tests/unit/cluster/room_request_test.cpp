@@ -1,4 +1,4 @@
-#include "cluster/coordinator/room_request.h"
+#include "cluster/coordinator/planning/room_request.h"
 
 #include <gtest/gtest.h>
 

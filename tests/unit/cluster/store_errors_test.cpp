@@ -12,6 +12,7 @@
 #include "cluster/results/results_folder.h"
 #include "cluster/store/file_store.h"
 #include "cluster/store/sent_store.h"
+#include "cluster/store/setup.h"
 #include "cluster/store/vote_file.h"
 #include "engine/images/pack.h"
 #include "support/scratch_folder.h"
@@ -137,7 +138,7 @@ TEST_F(StoreErrors, DamageToAnyPartOfASentFileIsFoundAndIsNotBorrowed) {
   fs::create_directories(folder.path / "runs/second");
   const fs::path kept = SentStore(first).path_of(id);
   const auto receive = [&] {
-    SentStore(first).receive(id, [&](const OnData& on_data) { for_each_data(original, id.size, on_data); });
+    SentStore(first).receive(id, {}, [&](const OnData& on_data) { for_each_data(original, id.size, on_data); });
   };
   receive();
   const uint64_t size = fs::file_size(kept);
@@ -150,9 +151,21 @@ TEST_F(StoreErrors, DamageToAnyPartOfASentFileIsFoundAndIsNotBorrowed) {
     copy.write_all(bytes_of(static_cast<uint8_t>(read_file(kept)[at] ^ 1)));
     EXPECT_FALSE(SentStore(first).holds(id)) << at;
     const SentStore second(folder.path / "runs/second");
-    second.borrow({id}, folder.path / "runs");
+    second.borrow({id}, {}, folder.path / "runs", stored_strong_ids);
     EXPECT_FALSE(second.seems_to_hold(id)) << at;
   }
+}
+
+TEST_F(StoreErrors, ASentFileIsKeptOnlyIfItHasTheRunsStrongId) {
+  folder.write("original", std::string(5000, 'a'));
+  const auto original = FileDescriptor::open(folder.path / "original", O_RDONLY);
+  const ContentId id = content_id_of(original, 5000);
+  const SentStore store(folder.path);
+  const auto send = [&](const OnData& on_data) { for_each_data(original, id.size, on_data); };
+  store.receive(id, {{id, strong_id_of(original, id.size - 1)}}, send);
+  EXPECT_FALSE(store.seems_to_hold(id));
+  store.receive(id, {{id, strong_id_of(original, id.size)}}, send);
+  EXPECT_TRUE(store.holds(id));
 }
 
 TEST_F(StoreErrors, ZerosInTheProgressArePassedOverAndTakenOut) {

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/random.h"
-#include "cluster/coordinator/balancer.h"
+#include "cluster/coordinator/planning/balancer.h"
 #include "unit/network/sketch.h"
 
 namespace simclock::cluster {
@@ -35,7 +35,7 @@ class ModelCluster {
       : load(size_t{sites} * kGuestsInASite, 0.025),
         scenario_(sites_around_a_hub(sites)),
         planner_(scenario_),
-        balancer_({.groups = std::vector<uint32_t>(load.size())}) {
+        balancer_(std::vector<uint32_t>(load.size())) {
     begin_epoch({});
   }
 
@@ -51,6 +51,7 @@ class ModelCluster {
       }
       if (const auto measured = balancer_.review(now_, [this](const Measurements& so) { return plan_by(so); })) {
         ++moves;
+        crowded = measured->crowded;
         now_ += time_to_move;
         begin_epoch(*measured);
       }
@@ -78,6 +79,7 @@ class ModelCluster {
   bool is_hidden = false;  // Slow hosts' threads have their cores, and only get less done.
   Duration time_to_move = 500ms;
   int moves = 0;
+  std::map<HostId, double> crowded;  // As the last move was told.
   Duration reached{};
 
  private:
@@ -93,6 +95,10 @@ class ModelCluster {
 
   [[nodiscard]] engine::Plan plan_by(const Measurements& measured) const {
     engine::PlanRequest request{.guest_load = measured.guest_load};
+    request.present = measured.back_to;
+    for (const engine::WorkerSummary& worker : measured.back_to.empty() ? plan_.workers : decltype(plan_.workers){}) {
+      request.present.push_back({worker.host, worker.guests});
+    }
     for (HostId host = 0; host < kHosts; ++host) {
       request.hosts.push_back({.machine = host, .speed = measured.speed.contains(host) ? measured.speed.at(host) : 1});
     }
@@ -101,7 +107,7 @@ class ModelCluster {
 
   void begin_epoch(const Measurements& measured) {
     plan_ = plan_by(measured);
-    balancer_.begin_epoch(plan_, now_);
+    balancer_.begin_epoch(plan_);
     heartbeats_.clear();
   }
 
@@ -158,6 +164,18 @@ TEST(Stragglers, AHostThatOnlyGetsLessDoneIsBlamedAndNotItsGuests) {
   cluster.run(12s);
   EXPECT_LT(cluster.slowdown(), 1.3 * before);
   EXPECT_EQ(cluster.moves, 1);
+}
+
+TEST(Stragglers, OnlyAHostWhoseWorkersWaitForCoresIsCrowded) {
+  for (const bool is_hidden : {false, true}) {
+    ModelCluster cluster(40);
+    cluster.is_hidden = is_hidden;
+    cluster.speed[3] = 0.2;
+    cluster.run(20s);
+    ASSERT_EQ(cluster.moves, 1);
+    EXPECT_EQ(cluster.crowded.size(), is_hidden ? 0 : 1);
+    EXPECT_NE(cluster.crowded.contains(3), is_hidden);
+  }
 }
 
 TEST(Stragglers, ASlowStartDoesNotHideASlowHostAfterwards) {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "cluster/coordinator/contact.h"
+#include "cluster/coordinator/hosts/contact.h"
 
 namespace simclock::cluster {
 namespace {

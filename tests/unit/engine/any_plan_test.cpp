@@ -92,21 +92,29 @@ TEST_P(AnyPlan, RestoresAnotherPlansCheckpoint) {
   }
 }
 
-// The limit only ends a test that would hang.
-bool comes_true(const std::function<bool()>& condition) {
-  for (const WallTime limit = WallClock::now() + 2min; !condition(); std::this_thread::sleep_for(1ms)) {
-    if (WallClock::now() > limit) {
-      return false;
+TEST_P(AnyPlan, GoesOnUnderOtherPlansWithTheGuestsThatStay) {
+  TestCluster cluster(scenario_, plan_for(scenario_, 2, 2), {}, kNever, kStart + 100ms);
+  Random random(GetParam(), "plans");
+  for (Instant at = kStart + 100ms; at < kStart + 500ms; at += 100ms) {
+    cluster.permit(at);
+    const auto point = cluster.checkpoint(at, folder_ / std::to_string(to_ns(at)));
+    if (!point) {
+      break;
     }
+    Plan plan = plan_for(scenario_, 1 + random.below(4), 1 + random.below(3));
+    plan.shares_memory = random.chance(0.3);
+    cluster.take_plan(plan, *point);
   }
-  return true;
+  cluster.permit(kNever);
+  EXPECT_EQ(cluster.finish(), alone_);
 }
 
 void await_clock(TestCluster& cluster, Instant instant) {
   ASSERT_TRUE(comes_true([&] { return cluster.host(0).progress().workers.at(0).clock >= instant; }));
 }
 
-// Every host is lost in turn, at whatever moment, and all are replayed from one checkpoint.
+// Every host is lost in turn, at whatever moment, and before or after that some are lost together. All are replayed
+// from one checkpoint.
 Outcome with_every_host_replayed(const scenario::Scenario& scenario, const Plan& plan,
                                  const std::filesystem::path& folder, Instant lost_at, uint64_t* messages = nullptr) {
   const Instant last = kStart + scenario.duration;
@@ -116,13 +124,24 @@ Outcome with_every_host_replayed(const scenario::Scenario& scenario, const Plan&
   if (scenario.seed % 3 == 0) {
     cluster.checkpoint(kStart + 200ms, folder / "abandoned");
   }
+  std::vector<std::set<uint32_t>> losses;
   for (const auto& [host, neighbours] : plan.neighbours) {
+    losses.push_back({host});
+  }
+  Random random(scenario.seed, "losses");
+  std::set<uint32_t> together;
+  while (together.size() < std::max<size_t>(plan.neighbours.size() / 2, plan.neighbours.size() > 2 ? 2 : 1)) {
+    together.insert(random.below(plan.neighbours.size()));
+  }
+  losses.insert(losses.begin() + random.below(2) * losses.size(), together);
+  for (const std::set<uint32_t>& lost : losses) {
+    const uint32_t host = *lost.begin();
     if ((scenario.seed + host) % 2 == 0) {
-      cluster.stand_in_for(host, point, 1, kStart + 200ms);
-      cluster.call_off_stand_in();
+      cluster.stand_in_for(lost, point, 1, kStart + 200ms);
+      cluster.call_off_stand_ins();
     }
-    cluster.stand_in_for(host, point, 1, (scenario.seed / 2 + host) % 2 == 0 ? kNever : kStart + 300ms);
-    cluster.replace(host);
+    cluster.stand_in_for(lost, point, 1, (scenario.seed / 2 + host) % 2 == 0 ? kNever : kStart + 300ms);
+    cluster.replace();
   }
   const RestorePoint later_point = cluster.checkpoint(kStart + 300ms, folder / "later").value();
   cluster.permit(kNever);
@@ -371,9 +390,9 @@ TEST_P(AReplayThatDiffers, IsCaughtWithoutAnyRecords) {
   const RestorePoint point = cluster.checkpoint(kStart + 100ms, folder).value();
   await_clock(cluster, kStart + 500ms);
   scenario.guests[1].processes[0].arguments = again;
-  cluster.stand_in_for(1, point, 1, kNever, scenario);
+  cluster.stand_in_for({1}, point, 1, kNever, scenario);
   try {
-    cluster.replace(1, kNever);
+    cluster.replace(kNever);
     ADD_FAILURE() << "it was accepted";
   } catch (const std::runtime_error& error) {
     EXPECT_NE(std::string(error.what()).find(complaint), std::string::npos) << error.what();
@@ -396,8 +415,8 @@ TEST(AReplay, IsToldIfItsTrafficWasNotKept) {
   const std::filesystem::path folder = ::testing::TempDir() + "simclock-not-kept-" + std::to_string(getpid());
   const RestorePoint point = cluster.checkpoint(kStart + 100ms, folder).value();
   cluster.host(0).give_up_spare_memory();
-  cluster.stand_in_for(1, point, 1);
-  EXPECT_THAT([&] { cluster.replace(1); },
+  cluster.stand_in_for({1}, point, 1);
+  EXPECT_THAT([&] { cluster.replace(); },
               ::testing::ThrowsMessage<std::runtime_error>(::testing::HasSubstr("lacked the memory")));
   std::filesystem::remove_all(folder);
 }

@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include "base/random.h"
-#include "cluster/coordinator/outline.h"
+#include "cluster/coordinator/resuming/outline.h"
 #include "engine/worker/pieces.h"
 #include "unit/engine/test_cluster.h"
 #include "unit/network/sketch.h"

@@ -47,7 +47,7 @@ class CoreSchedulerTest : public testing::Test {
   }
 
   const std::array<int, 1> core{sched_getcpu()};
-  CoreScheduler::Cores cores{core, CoreScheduler::Sharing::kPinned};
+  CoreScheduler::Cores cores{core};
   std::array<CoreScheduler::Place, kWorkers> places;
   CoreScheduler core_scheduler{cores, places, 1h};
   std::atomic_flag occupied;
@@ -71,6 +71,81 @@ TEST_F(CoreSchedulerTest, GivesTheCoreToWhoeverIsFurthestBehind) {
   release_the_core();
   threads.clear();
   EXPECT_EQ(order, (std::vector<LocalIndex>{3, 1, 2}));
+}
+
+TEST_F(CoreSchedulerTest, GivesASeatOnlyToASleeper) {
+  places[0].seat = 0;
+  cores.free[0] = 0;
+  EXPECT_FALSE(core_scheduler.give_seat(0, 1));
+  start(1, [this] {
+    core_scheduler.sleep(1, kStart, [] { return false; });
+    EXPECT_EQ(places[1].seat, 0);
+    EXPECT_EQ(sched_getcpu(), core[0]);
+  });
+  await_state(1, State::kAsleep);
+  EXPECT_TRUE(core_scheduler.give_seat(0, 1));
+  EXPECT_TRUE(core_scheduler.is_floating(0));
+}
+
+// Its workers are no threads, so only the seats are followed.
+class TwoSeats : public testing::Test {
+ protected:
+  int seat_on_waking() {
+    core_scheduler.leave(0);
+    places[0].state = State::kAsleep;
+    core_scheduler.wake(0);
+    return places[0].seat;
+  }
+
+  const std::array<int, 2> core{sched_getcpu(), sched_getcpu()};
+  CoreScheduler::Cores cores{core};
+  std::array<CoreScheduler::Place, 1> places{{{.pid = -1}}};
+  CoreScheduler core_scheduler{cores, places};
+};
+
+TEST_F(TwoSeats, OneWithAStrangerIsTakenLast) {
+  EXPECT_EQ(seat_on_waking(), 0);
+  core_scheduler.note_loss(0, WallTime::max() - 1h, 10us);
+  EXPECT_EQ(seat_on_waking(), 0);
+  core_scheduler.note_loss(0, WallTime::max() - 1h, 3ms);
+  EXPECT_EQ(seat_on_waking(), 1);
+  core_scheduler.note_loss(0, WallTime::max() - 1h, 3ms);
+  EXPECT_NE(seat_on_waking(), CoreScheduler::kNoSeat);
+}
+
+TEST(CoreWaits, LayADelayToStrangersOnlyIfTheThreadWasQueuedForIt) {
+  const CoreWaits before{.queued = 1s, .turns = 1000};
+  EXPECT_EQ(before.strangers_part_of(3ms, before), 0ns);
+  EXPECT_EQ((CoreWaits{1s + 5ms, 2000}).strangers_part_of(3ms, before), 0ns);
+  EXPECT_EQ((CoreWaits{1s + 7ms, 2000}).strangers_part_of(3ms, before), 2ms);
+  EXPECT_EQ((CoreWaits{2s, 2000}).strangers_part_of(3ms, before), 3ms);
+  EXPECT_EQ(CoreWaits::read_from(CoreWaits::file_of(-1)).strangers_part_of(3ms, before), 3ms);
+}
+
+TEST(TightSeats, AreTakenInTurnsRatherThanSharedWithAStrangerWhileThereAreEnough) {
+  constexpr LocalIndex kWorkers = 10;
+  const std::vector<int> cpus(kWorkers, 0);
+  CoreScheduler::Cores cores{cpus, true};
+  std::array<CoreScheduler::Place, kWorkers> places;
+  CoreScheduler core_scheduler{cores, places};
+  const auto wake = [&](LocalIndex worker) {
+    places[worker].pid = -1;
+    places[worker].state = State::kAsleep;
+    core_scheduler.wake(worker);
+  };
+  for (LocalIndex worker = 0; worker < kWorkers; ++worker) {
+    wake(worker);
+  }
+  for (LocalIndex worker = 0; worker < 3; ++worker) {
+    core_scheduler.note_loss(worker, WallTime::max() - 1h, 3ms);
+    core_scheduler.leave(worker);
+  }
+  wake(0);
+  EXPECT_TRUE(core_scheduler.is_seated(0));
+  wake(1);
+  EXPECT_EQ(places[1].state, State::kQueued);
+  core_scheduler.leave(5);
+  EXPECT_EQ(places[1].seat, 5);
 }
 
 TEST_F(CoreSchedulerTest, RunsARousedWorkerWithoutACore) {

@@ -49,7 +49,7 @@ class Relays : public ::testing::Test {
  protected:
   struct Host {
     Host(const Plan& plan, const PlanLayout& layout, uint32_t host, const Relay::Replays& replays)
-        : memory(Exchange::create(plan, host, {}, CoreScheduler::Sharing::kByTheHost)),
+        : memory(Exchange::create(plan, host, {})),
           exchange(plan, host, memory),
           relay(exchange, plan, host, layout, Grid(1ns), replays, [] {}) {}
 
@@ -108,7 +108,12 @@ class Relays : public ::testing::Test {
     EXPECT_LT(message.size(), 2 * Relay::kBytesOfALoad);
     hosts_.at(to).relay.hear(from, message);
   }
-  void hold_back_at_1() { hosts_.at(1).relay.keep_silent(); }
+  void hold_back_at_1() {
+    Relay& relay = hosts_.at(1).relay;
+    relay.set_mute(true);
+    relay.tell_peers(sender(1));
+    relay.set_mute(false);
+  }
   size_t take_packets_at_2() {
     size_t count = 0;
     hosts_.at(2).exchange.receive(0, [&](ByteView) { ++count; });

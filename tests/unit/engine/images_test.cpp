@@ -7,6 +7,7 @@
 #include "base/disk_reserve.h"
 #include "base/hash.h"
 #include "base/random.h"
+#include "blocks/keeper.h"
 #include "engine/images/image_reader.h"
 #include "engine/images/image_writer.h"
 #include "support/scratch_folder.h"
@@ -20,6 +21,28 @@ constexpr size_t kPage = kLongestChunk;
 
 class Images : public testing::Test {
  protected:
+  Images() { renew_store(); }
+
+  void renew_store() {
+    memory_ = {};
+    file_.clear();
+    store_memory_ = blocks::Store::create(scratch_.path, 2);
+    blocks::set_host_store(store_.emplace(store_memory_));
+  }
+
+  // As a file has them, once its pack is on the disk.
+  void put_in_store(ByteView bytes) {
+    blocks::Listing listing(*store_);
+    for (; bytes.size() >= kPage; bytes = bytes.subspan(kPage)) {
+      file_.emplace_back(store_->put(bytes.data(), 0).value());
+    }
+    static_cast<void>(listing.place_of(file_.back().get()));
+    blocks::Keeper keeper(*store_);
+    while (keeper.work()) {
+    }
+    keeper.unpin(listing.pinned().begin()->first);
+  }
+
   void scramble(GuestId guest, size_t page) {
     for (size_t at = 0; at < kPage; at += sizeof(uint64_t)) {
       copy_bytes(bytes_of(random_.next()), &guests_[guest][page * kPage + at]);
@@ -57,6 +80,16 @@ class Images : public testing::Test {
     writer.finish();
     for (const SpooledPack& pack : spooled) {
       EXPECT_TRUE(pack.write(folder, room_, SpoolSlots(spool)));
+    }
+    own_bytes_written_ = stored() - before;
+    const std::vector<std::string> earlier = files();
+    for (blocks::Keeper keeper(blocks::host_store()); const auto& [number, id] : writer.block_packs()) {
+      if (std::ranges::count(earlier, id, [](const std::string& file) { return pack_at(file); }) == 0) {
+        keeper.publish(number, folder / pack_name(id));
+      }
+      keeper.unpin(number);
+    }
+    while (blocks::Keeper(blocks::host_store()).work()) {
     }
     const uint64_t written = stored() - before;
     peak_ = std::max(peak_, before + written);
@@ -101,7 +134,7 @@ class Images : public testing::Test {
 
   // As a new worker, from the last checkpoint that was committed.
   void restore() {
-    memory_ = {};
+    renew_store();
     ImageReader reader(memory_, files(), committed_at_);
     guests_.clear();
     for (const auto& [guest, image] : committed_) {
@@ -136,6 +169,10 @@ class Images : public testing::Test {
 
   Random random_{1, "images"};
   ScratchFolder disk_;
+  ScratchFolder scratch_;
+  FileDescriptor store_memory_;
+  std::optional<blocks::Store> store_;
+  std::vector<blocks::HeldBlock> file_;
   CheckpointRoom room_;
   ImageMemory memory_;
   Instant now_;
@@ -149,6 +186,7 @@ class Images : public testing::Test {
   bool names_state_ = false;
   uint64_t reads_ = 0;
   uint64_t peak_ = 0;
+  uint64_t own_bytes_written_ = 0;  // By the last checkpoint, beside the store's packs.
 };
 
 TEST_F(Images, TakeOnlyWhatHasChangedAlsoAfterARestore) {
@@ -203,6 +241,87 @@ TEST_F(Images, HoldEqualPagesOnce) {
   }
   EXPECT_LT(checkpoint(), 102 * kPage);
   restore();
+}
+
+// The parameter is how far into a block of the file each page begins.
+class CopiesOfAFile : public Images, public testing::WithParamInterface<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(AtAnyAddress, CopiesOfAFile, testing::Values(0, 1, 16, 2049, kPage - 1));
+
+TEST_P(CopiesOfAFile, TakeNoRoomAlsoOnceTheFileHasGoneAndAfterARestore) {
+  constexpr size_t kPages = 600;
+  constexpr size_t kFewPages = 10 * kPage;
+  add_guest(0, kPages);
+  put_in_store(ByteView(guests_[0]).subspan(kPage - GetParam()));
+  checkpoint();
+  EXPECT_LT(own_bytes_written_, kFewPages);
+  file_.clear();
+  EXPECT_EQ(checkpoint(), 0U);
+  for (int times = 0; times < 3; ++times) {
+    for (size_t page = 0; page < kPages / 2 && times > 0; ++page) {
+      touch(0, page, 3);
+    }
+    EXPECT_LT(checkpoint(), kFewPages + kPages * kLineBytes);
+    restore();
+    EXPECT_LT(checkpoint(), kFewPages);
+  }
+  guests_[0].assign(kPage, 1);
+  checkpoint();
+  EXPECT_EQ(store_->bytes_owned_by(0), 0U) << "the store keeps blocks that no page needs";
+}
+
+TEST_F(Images, OfPagesThatSeveralWorkersHaveAreStoredTwiceAtMost) {
+  constexpr size_t kPages = 2000;
+  add_guest(0, kPages);
+  checkpoint();
+  const blocks::Store of_another_worker(store_memory_, 1);
+  blocks::set_host_store(of_another_worker);
+  const ImageMemory of_the_first = std::exchange(memory_, {});
+  checkpoint();
+  EXPECT_LT(own_bytes_written_, kPages * kPage / 5);
+  const ImageMemory of_the_second = std::exchange(memory_, {});
+  EXPECT_LT(checkpoint(), kPages * kPage / 5);
+  blocks::set_host_store(*store_);
+}
+
+// XXH3 multiplies the halves of each word, after its key has been applied. Where one half equals the key, two stripes
+// can trade what the other half adds.
+TEST_F(Images, KeepPagesApartThoughTheirSumsCollide) {
+  for (const GuestId guest : {0, 1}) {
+    guests_[guest].resize(kPage);
+    for (const size_t stripe : {0, 1}) {
+      copy_bytes({&XXH3_kSecret[stripe * 8], 4}, &guests_[guest][stripe * 64]);
+    }
+    guests_[guest][guest * 64 + 4] = 1;
+  }
+  ASSERT_TRUE(XXH128_isEqual(XXH3_128bits(guests_[0].data(), kPage), XXH3_128bits(guests_[1].data(), kPage)));
+  checkpoint();
+  restore();
+  std::swap(guests_[0], guests_[1]);
+  checkpoint();
+  restore();
+}
+
+TEST_F(Images, ComeBackFromPacksThatSaveRoom) {
+  std::string text;
+  while (text.size() < 40 * kPage) {
+    text += std::to_string(random_.next());
+  }
+  std::array<uint64_t, 2> lengths{};
+  for (const bool saves_room : {false, true}) {
+    PackWriter writer(disk_.path / "pack", room_, saves_room);
+    for (size_t at = 0; at < text.size(); at += kPage) {
+      writer.add(as_view(std::string_view(text).substr(at, kPage)));
+    }
+    lengths[saves_room] = writer.finish().length;
+    const PackReader reader(disk_.path / "pack");
+    std::string read;
+    for (uint32_t frame = 0; frame < reader.table().frames.size(); ++frame) {
+      read += reader.read_frame(frame);
+    }
+    EXPECT_EQ(read, text);
+  }
+  EXPECT_LT(lengths[1], lengths[0] * 2 / 3);
 }
 
 TEST_F(Images, DoNotAskAgainForNamedBytes) {
@@ -322,6 +441,15 @@ TEST_P(DrawnImages, ComeBackWholeThroughAnyChangesAndAbandonedCheckpoints) {
     for (uint64_t changes = random_.below(60); changes > 0; --changes) {
       !by_lines || random_.chance(0.3) ? scramble(random_.below(3), random_.below(50))
                                        : touch(random_.below(3), random_.below(50), random_.below(3));
+    }
+    if (random_.chance(0.1)) {
+      file_.clear();
+    } else if (random_.chance(0.3)) {
+      Bytes file(300 * kPage);
+      random_.fill(file);
+      put_in_store(file);
+      copy_bytes(ByteView(file).subspan(random_.below(2) * random_.below(kPage), 20 * kPage),
+                 &guests_[random_.below(4)][random_.below(30) * kPage]);
     }
     // Pages are then taken for their neighbours.
     origin_.address += by_lines && random_.chance(0.1) ? kPage : 0;

@@ -10,8 +10,8 @@ namespace {
 TEST(Pacer, ThatAgreesToTheLastSkipLeavesAPeerNoHorizonShortOfNever) {
   const Plan plan{.workers = {{.host = 0}, {.host = 1}}};
   const PlanLayout layout{.lookahead = {{{}, {}}, {.from_guests = 20us}}};
-  const auto first_memory = Exchange::create(plan, 0, {}, CoreScheduler::Sharing::kByTheHost);
-  const auto second_memory = Exchange::create(plan, 1, {}, CoreScheduler::Sharing::kByTheHost);
+  const auto first_memory = Exchange::create(plan, 0, {});
+  const auto second_memory = Exchange::create(plan, 1, {});
   Exchange first(plan, 0, first_memory);
   Exchange second(plan, 1, second_memory);
   first.raise_idle_until(kNever);
@@ -44,7 +44,7 @@ class QuietWorkers : public ::testing::Test {
 
   const Plan plan_{.workers = {{.host = 0}, {.host = 0}, {.host = 0}}};
   const PlanLayout layout_{.lookahead = {{{}, {}, {}}, {.from_guests = 20us}}};
-  const Exchange::Descriptors memory_ = Exchange::create(plan_, 0, {}, CoreScheduler::Sharing::kByTheHost);
+  const Exchange::Descriptors memory_ = Exchange::create(plan_, 0, {});
   Exchange exchange_{plan_, 0, memory_};
   std::deque<Pacer> pacers_;
 };
@@ -146,6 +146,26 @@ TEST_F(QuietWorkers, LeaveTheWakingToAHelperForAsLongAsThereIsOne) {
   EXPECT_EQ(exchange_.desk(2).calls, 0);
   pacers_[0].publish(kStart + 2ms);
   EXPECT_EQ(exchange_.desk(2).calls, 1);
+}
+
+TEST(Givers, LeaveSoonerTheMoreTheyAreButKeepAFewCoresAwake) {
+  const auto leaves_in_a_second = [](size_t workers, int givers) {
+    const Plan plan{.workers = std::vector<WorkerSummary>(workers)};
+    const auto memory = Exchange::create(plan, 0, {});
+    Exchange exchange(plan, 0, memory);
+    for (int giver = 0; giver < givers; ++giver) {
+      exchange.offer_core();
+    }
+    int leaves = 0;
+    for (WallTime now{1s}; now < WallTime{2s}; now += 10us) {
+      leaves += exchange.take_leave(now) ? 1 : 0;
+    }
+    return leaves;
+  };
+  EXPECT_GT(leaves_in_a_second(28, 1), 0);
+  EXPECT_LT(leaves_in_a_second(28, 1), 500);
+  EXPECT_GT(leaves_in_a_second(28, 4), 10 * leaves_in_a_second(28, 1));
+  EXPECT_EQ(leaves_in_a_second(Exchange::kFewestAwake, 3), 0);
 }
 
 TEST(SpinBudget, OutlastsOneStallButNotManyLongWaits) {

@@ -132,6 +132,12 @@ TEST(Planner, DealsEachKindOfAStoresGuestsAmongTheCoresOfOneMachine) {
   }
 }
 
+TEST(Planner, GivesASmallStoreFewOfManyCores) {
+  const Plan plan = Planner(store_in_racks(64, 8).scenario).plan(hosts(1, 32));
+  EXPECT_GE(plan.workers.size(), 10);
+  EXPECT_LE(plan.workers.size(), 14);
+}
+
 TEST(Planner, KeepsTheWholeLookaheadBetweenGuestsOfSplitRacks) {
   const Sketch sketch = store_in_racks(120, 120);
   for (const size_t count : {1, 2}) {

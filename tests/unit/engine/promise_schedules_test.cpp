@@ -134,8 +134,9 @@ class ToyCluster {
     }
   }
 
-  // Some parts are far slower than others for a while. One host is lost once `lost_after` events have been handled.
-  std::vector<uint64_t> run(Random random, uint64_t lost_after = UINT64_MAX) {
+  // Some parts are far slower than others for a while. Up to `most_lost` hosts are lost together, once `lost_after`
+  // events have been handled.
+  std::vector<uint64_t> run(Random random, uint64_t lost_after = UINT64_MAX, size_t most_lost = 1) {
     constexpr uint64_t kMostSteps = 5'000'000;
     uint64_t salt = 0;
     const auto is_held_up = [&](uint64_t part) { return mix64(salt + part) % 4 == 0; };
@@ -153,7 +154,11 @@ class ToyCluster {
       }
       if (step % 16 == 0 && handled() >= lost_after) {
         lost_after = UINT64_MAX;
-        replace(number, random);
+        std::set<uint32_t> lost{number};
+        for (size_t more = 1; more < most_lost; ++more) {
+          lost.insert(random.below(hosts_.size()));
+        }
+        replace(lost, random);
       }
     }
     EXPECT_TRUE(is_done());
@@ -171,11 +176,12 @@ class ToyCluster {
 
  private:
   struct Host {
-    Host(ToyCluster& cluster, uint32_t host, std::optional<network::CheckpointNumber> replays_from)
-        : memory(Exchange::create(cluster.plan_, host, {}, CoreScheduler::Sharing::kByTheHost)),
+    Host(ToyCluster& cluster, uint32_t host, std::optional<network::CheckpointNumber> replays_from,
+         const std::set<uint32_t>& fellows = {})
+        : memory(Exchange::create(cluster.plan_, host, {})),
           exchange(cluster.plan_, host, memory),
           relay(exchange, cluster.plan_, host, cluster.layout_, Grid(0ns),
-                {[] { return 1 << 28; }, replays_from, kStart}, [] {}) {
+                {[] { return 1 << 28; }, replays_from, kStart, fellows}, [] {}) {
       for (const WorkerId worker : exchange.local_workers()) {
         workers.emplace_back(cluster.plan_, cluster.layout_, memory, worker, cluster.mean_gap_);
       }
@@ -211,25 +217,37 @@ class ToyCluster {
     }
   }
 
-  // The others turn away from it one by one, and hear each other meanwhile. Each misses some of its last messages.
-  void replace(uint32_t lost, Random& random) {
-    hosts_.erase(lost);
-    for (const uint32_t peer : peers_of(plan_, lost)) {
-      std::deque<Bytes> feed;
-      hosts_.at(peer).relay.feed(lost, 0, sender(peer), [&](uint32_t, ByteView message) {
-        feed.emplace_back(message.begin(), message.end());
-      });
-      links_[{peer, lost}] = std::move(feed);
-      links_.erase({lost, peer});
-      for (int step = 0; step < 200; ++step) {
-        if (const uint32_t host = random.below(hosts_.size() + 1); host != lost) {
-          deliver(random.below(hosts_.size() + 1), host);
-          std::ranges::for_each(hosts_.at(host).workers, &ToyWorker::step);
-          hosts_.at(host).relay.tell_peers(sender(host));
+  // The others turn away from them one by one, and hear each other meanwhile. Each misses some of their last messages.
+  void replace(const std::set<uint32_t>& lost, Random& random) {
+    const size_t count = hosts_.size();
+    std::erase_if(hosts_, [&](const auto& host) { return lost.contains(host.first); });
+    std::erase_if(
+        links_, [&](const auto& link) { return lost.contains(link.first.first) && lost.contains(link.first.second); });
+    for (const uint32_t gone : lost) {
+      for (const uint32_t peer : peers_of(plan_, gone)) {
+        if (lost.contains(peer)) {
+          continue;
+        }
+        std::deque<Bytes> feed;
+        hosts_.at(peer).relay.feed(gone, 0, sender(peer), [&](uint32_t, ByteView message) {
+          feed.emplace_back(message.begin(), message.end());
+        });
+        links_[{peer, gone}] = std::move(feed);
+        links_.erase({gone, peer});
+        for (int step = 0; step < 200; ++step) {
+          if (const uint32_t host = random.below(count); !lost.contains(host)) {
+            deliver(random.below(count), host);
+            std::ranges::for_each(hosts_.at(host).workers, &ToyWorker::step);
+            hosts_.at(host).relay.tell_peers(sender(host));
+          }
         }
       }
     }
-    hosts_.try_emplace(lost, *this, lost, 0);
+    for (const uint32_t gone : lost) {
+      std::set<uint32_t> fellows = lost;
+      fellows.erase(gone);
+      hosts_.try_emplace(gone, *this, gone, 0, fellows);
+    }
   }
 
   const Plan& plan_;
@@ -276,6 +294,20 @@ TEST_P(PromiseSchedules, DoLikewiseWithOnlyClocksThroughTheTree) {
   plan.tree = {plan.lookahead_between_hosts, 2};
   const uint64_t lost_after = random.below(calm.handled());
   EXPECT_EQ(ToyCluster(plan, mean_gap).run(Random(random.next(), "hurt"), lost_after), expected);
+}
+
+TEST_P(PromiseSchedules, DoLikewiseWithSeveralHostsLostTogether) {
+  Random random(GetParam(), "schedule");
+  const uint32_t hosts = 4 + random.below(4);
+  Plan plan = plan_of_racks(random.chance(0.5) ? hosts : 2, hosts, 1 + random.below(2));
+  const Duration mean_gap = 2ms * (1 << random.below(5));
+  ToyCluster calm(plan, mean_gap);
+  const std::vector<uint64_t> expected = calm.run(Random(random.next(), "calm"));
+  if (GetParam() % 2 == 0) {
+    plan.tree = {plan.lookahead_between_hosts, 2};
+  }
+  const uint64_t lost_after = random.below(calm.handled());
+  EXPECT_EQ(ToyCluster(plan, mean_gap).run(Random(random.next(), "hurt"), lost_after, hosts - 1), expected);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PromiseSchedules, ::testing::Range<uint64_t>(0, 20));

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <csignal>
 #include <set>
+#include <thread>
 
 #include "base/file_descriptor.h"
 
@@ -71,6 +72,15 @@ Plan plan_for(const scenario::Scenario& scenario, uint32_t hosts, uint32_t cores
   return Planner(scenario).plan(request);
 }
 
+bool comes_true(const std::function<bool()>& condition) {
+  for (const WallTime limit = WallClock::now() + 2min; !condition(); std::this_thread::sleep_for(1ms)) {
+    if (WallClock::now() > limit) {
+      return false;
+    }
+  }
+  return true;
+}
+
 uint64_t Outcome::packets() const {
   uint64_t total = 0;
   for (const auto& [guest, seen] : received) {
@@ -91,6 +101,35 @@ TestCluster::TestCluster(const scenario::Scenario& scenario, const Plan& plan,
            .permitted_until = permitted_until,
            .most_kept_bytes = [] { return 64 << 20; }} {
   std::signal(SIGPIPE, SIG_IGN);
+  begin_plan({});
+}
+
+void TestCluster::take_plan(const Plan& plan, const RestorePoint& point) {
+  {
+    const std::lock_guard lock(mutex_);
+    replaces_hosts_ = true;
+  }
+  std::ranges::for_each(hosts_, &HostEngine::leave_plan);
+  hosts_.resize(std::min(hosts_.size(), plan.neighbours.size()));
+  Heirs heirs;
+  std::set<uint32_t> taken;
+  for (uint32_t heir = 0; heir < plan.workers.size(); ++heir) {
+    for (uint32_t old = 0; old < job_.plan.workers.size() && !heirs.contains(heir); ++old) {
+      if (job_.plan.workers[old].host == plan.workers[heir].host && taken.insert(old).second) {
+        heirs[heir] = old;
+      }
+    }
+  }
+  job_.plan = plan;
+  job_.restore = restored_ = point;
+  job_.hold_at = kNever;
+  worker_count_ = plan.workers.size();
+  checkpoints_ = 0;
+  begin_plan(heirs);
+}
+
+void TestCluster::begin_plan(const Heirs& heirs) {
+  const Plan& plan = job_.plan;
   std::map<uint32_t, std::map<uint32_t, std::unique_ptr<PeerLink>>> links;
   for (const auto& worker : plan.workers) {
     links[worker.host];
@@ -114,7 +153,11 @@ TestCluster::TestCluster(const scenario::Scenario& scenario, const Plan& plan,
     job.host = host;
     job.cpus = cpus;
     const auto shared =
-        plan.shares_memory && !hosts_.empty() ? std::optional(hosts_[0]->memory_address()) : std::nullopt;
+        plan.shares_memory && host != links.begin()->first ? std::optional(hosts_[0]->memory_address()) : std::nullopt;
+    if (!heirs.empty() && host < hosts_.size()) {
+      hosts_[host]->take_plan(job, heirs, std::move(peers), shared);
+      continue;
+    }
     hosts_.push_back(std::make_unique<HostEngine>(
         job, std::move(peers), [this](EngineEvent event) { on_event(std::move(event)); }, shared));
   }
@@ -190,8 +233,9 @@ void TestCluster::permit(Instant at) {
   }
 }
 
-void TestCluster::stand_in_for(uint32_t host, const RestorePoint& point, network::CheckpointNumber number,
-                               Instant hold_at, const std::optional<scenario::Scenario>& other_scenario) {
+void TestCluster::stand_in_for(const std::set<uint32_t>& lost, const RestorePoint& point,
+                               network::CheckpointNumber number, Instant hold_at,
+                               const std::optional<scenario::Scenario>& other_scenario) {
   {
     const std::lock_guard lock(mutex_);
     replaces_hosts_ = true;
@@ -199,30 +243,46 @@ void TestCluster::stand_in_for(uint32_t host, const RestorePoint& point, network
   }
   HostJob job = job_;
   job.scenario = other_scenario.value_or(job.scenario);
-  job.host = host;
   job.restore = point;
   job.replays_from = number;
   job.hold_at = hold_at;
-  std::map<uint32_t, std::unique_ptr<PeerLink>> peers;
-  for (const uint32_t peer : peers_of(job.plan, host)) {
-    std::array<int, 2> pair{};
-    socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair.data());
-    peers[peer] = std::make_unique<SocketLink>(pair[0], link_uses_.at(host));
-    hosts_.at(peer)->feed(host, std::make_unique<SocketLink>(pair[1], link_uses_.at(peer)), number);
+  std::map<uint32_t, std::map<uint32_t, std::unique_ptr<PeerLink>>> links;
+  for (const uint32_t host : lost) {
+    job.host = host;
+    job.fellows = lost;
+    job.fellows.erase(host);
+    std::set<uint32_t> peers = peers_of(job.plan, host);
+    peers.insert(job.fellows.begin(), job.fellows.end());
+    for (const uint32_t peer : peers) {
+      if (links[host].contains(peer)) {
+        continue;
+      }
+      std::array<int, 2> pair{};
+      socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair.data());
+      links[host][peer] = std::make_unique<SocketLink>(pair[0], link_uses_.at(host));
+      auto far_end = std::make_unique<SocketLink>(pair[1], link_uses_.at(peer));
+      lost.contains(peer) ? void(links[peer][host] = std::move(far_end))
+                          : hosts_.at(peer)->feed(host, std::move(far_end), number);
+    }
+    stand_ins_[host] =
+        std::make_unique<HostEngine>(job, std::move(links[host]), std::bind_front(&TestCluster::on_event, this));
   }
-  stand_in_ = std::make_unique<HostEngine>(job, std::move(peers), std::bind_front(&TestCluster::on_event, this));
 }
 
-void TestCluster::replace(uint32_t host, Instant permitted_until) {
-  hosts_.at(host) = std::move(stand_in_);
-  hosts_[host]->release();
+void TestCluster::replace(Instant permitted_until) {
+  const auto count = std::ssize(stand_ins_);
+  for (auto& [host, stand_in] : std::exchange(stand_ins_, {})) {
+    hosts_.at(host) = std::move(stand_in);
+    hosts_[host]->release();
+  }
   permit(std::max(permitted_until, job_.permitted_until));
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [this] {
-    return std::ranges::any_of(events_, [](const EngineEvent& event) {
-      const auto* broken = std::get_if<Broken>(&event);
-      return broken != nullptr ? throw std::runtime_error(broken->reason) : std::holds_alternative<Replayed>(event);
-    });
+  changed_.wait(lock, [&] {
+    return count == std::ranges::count_if(events_, [](const EngineEvent& event) {
+             const auto* broken = std::get_if<Broken>(&event);
+             return broken != nullptr ? throw std::runtime_error(broken->reason)
+                                      : std::holds_alternative<Replayed>(event);
+           });
   });
 }
 

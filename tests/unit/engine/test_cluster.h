@@ -26,6 +26,9 @@ Plan plan_for(const scenario::Scenario& scenario, uint32_t hosts, uint32_t cores
 // Makes it send a packet every `mean_gap`, on average.
 void chatter(scenario::Guest& guest, Duration mean_gap, Duration until);
 
+// It gives up after two minutes, which only ends a test that would hang.
+bool comes_true(const std::function<bool()>& condition);
+
 // What one host has done with all its links.
 struct LinkUse {
   std::atomic<uint64_t> bytes_read{0};
@@ -40,14 +43,17 @@ class TestCluster {
 
   // At `earliest`, or the first boundary that it can after that. Nothing if the run ended first.
   std::optional<RestorePoint> checkpoint(Instant earliest, const std::filesystem::path& folder);
+  // The workers must stand at that checkpoint. Each host's first go on as its first under the new plan.
+  void take_plan(const Plan& plan, const RestorePoint& point);
   // For every host, and for later stand-ins.
   void permit(Instant at);
-  // Starts another engine from the checkpoint, which the host's peers feed. It waits at `hold_at`, if that is given.
-  void stand_in_for(uint32_t host, const RestorePoint& point, network::CheckpointNumber number,
+  // Starts other engines from the checkpoint, which those hosts' peers feed. They wait at `hold_at`, if that is given.
+  void stand_in_for(const std::set<uint32_t>& lost, const RestorePoint& point, network::CheckpointNumber number,
                     Instant hold_at = kNever, const std::optional<scenario::Scenario>& other_scenario = {});
-  void call_off_stand_in() { stand_in_.reset(); }
-  // Ends the host's engine, and waits until the stand-in has repeated its work. Throws if that comes out differently.
-  void replace(uint32_t host, Instant permitted_until = kStart);
+  void call_off_stand_ins() { stand_ins_.clear(); }
+  // Ends the hosts' engines, and waits until the stand-ins have repeated their work. Throws if that comes out
+  // differently.
+  void replace(Instant permitted_until = kStart);
   Outcome finish();
   [[nodiscard]] uint64_t messages() const;
   HostEngine& host(uint32_t number) { return *hosts_.at(number); }
@@ -56,6 +62,7 @@ class TestCluster {
   Instant recorded_until();
 
  private:
+  void begin_plan(const Heirs& heirs);
   void on_event(EngineEvent event);
   // Waits until every worker has given an event of this kind, or any has finished without one.
   template <class Event>
@@ -72,7 +79,7 @@ class TestCluster {
   network::CheckpointNumber checkpoints_ = 0;
   bool replaces_hosts_ = false;
   std::vector<std::unique_ptr<HostEngine>> hosts_;
-  std::unique_ptr<HostEngine> stand_in_;
+  std::map<uint32_t, std::unique_ptr<HostEngine>> stand_ins_;
 };
 
 }  // namespace simclock::engine

@@ -24,7 +24,9 @@ void in_worker(Call call) {
 bool refer_to(const Contents& contents, guest::FileSink& sink) {
   const std::optional<ContentId> sent = contents.original() != nullptr ? contents.original()->sent_as() : std::nullopt;
   const machine::Machine::WorkerScope scope;
-  return sent && sink.end_by_reference(*sent, guest::was_sent(*sent));
+  const bool is_sent = sent && guest::path_of_sent(*sent);
+  is_sent ? sink.end_as_sent(*sent) : void();
+  return is_sent;
 }
 
 // Returns where the rest begins. A mapping may have stored past the end in the last block, so that is left.

@@ -145,8 +145,8 @@ SyscallResult sys_mmap(Thread& thread, uint64_t address, uint64_t length, int pr
   if (memory_of(thread).must_roam_for(request)) {
     return roam_and_try_again(thread);
   }
-  if ((flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0 &&
-      !Range{address, address + length}.within({machine::kLowMemory.end, machine::kBelowArenas.start}).empty()) {
+  // A program that gives MAP_FIXED_NOREPLACE is ready for a refusal. Java 21 tries several places for its heap so.
+  if (!replaced.within({machine::kLowMemory.end, machine::kBelowArenas.start}).empty()) {
     thread.kernel().warn("a process guest cannot have a fixed mapping between 1.5 and 64 GiB");
   }
   TRY(choose_backing(thread, descriptor, request));

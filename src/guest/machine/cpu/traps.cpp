@@ -175,7 +175,11 @@ void install_traps() {
   install_handlers();
   arm_this_process();
   trap_vsyscalls();
-  if (prctl(PR_SET_TSC, PR_TSC_SIGSEGV) != 0) {
+}
+
+void trap_time_stamps() {
+  static bool is_trapped = false;  // A fork inherits both.
+  if (!std::exchange(is_trapped, true) && prctl(PR_SET_TSC, PR_TSC_SIGSEGV) != 0) {
     throw InputError("this host does not let rdtsc be trapped");
   }
 }

@@ -20,6 +20,9 @@ int take_translated_ticks();
 
 // Once for each worker. Throws InputError if the host lacks a feature.
 void install_traps();
+// For a process that runs code in place, and its worker. Translations need no trap, and under a hypervisor one adds
+// microseconds to each switch from a process that has it to one that has not. Throws as that does.
+void trap_time_stamps();
 // Turns on Syscall User Dispatch and the tick, which a new host process does not inherit.
 void arm_this_process();
 

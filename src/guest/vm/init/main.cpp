@@ -3,11 +3,13 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <filesystem>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/serialize.h"
 #include "guest/vm/init/init.h"
+#include "guest/vm/linux/board/wire.h"
 
 namespace simclock::vm {
 namespace {
@@ -26,10 +28,13 @@ void run() {
   if (plan.purpose == BootPurpose::kWriteKeptSectors) {
     return write_kept_sectors(plan.guest);
   }
+  if (plan.guest.reports_assertions) {
+    std::filesystem::copy_file(kSdkLibraryFile, SIMCLOCK_SDK_LIBRARY);
+  }
   const FileDescriptor staging = build_root(plan);
   if (plan.purpose != BootPurpose::kExport) {
     set_up_files(plan);
-    set_up_network(plan.guest);
+    set_up_network(plan);
     notify({InitNotice::Kind::kReady});
     supervise(plan, staging);
   }

@@ -12,10 +12,12 @@
 
 namespace simclock::vm {
 
-// The kernel's first root is a folder with these in it.
+// The kernel's first root is a folder with these in it. It also has each scenario::Process under its number, which
+// init reads only when it is to start it.
 inline constexpr const char* kInitFile = "init";
 inline constexpr const char* kPlanFile = "plan";
 inline constexpr const char* kKeptSectorsFile = "kept";  // Any number of KeptSectors, each with its bytes behind it.
+inline constexpr const char* kSdkLibraryFile = "voidstar";
 inline constexpr const char* kStagingFolder = "mnt";
 // The names by which that folder, the scenario's files and the tree under the VM's writes are mounted.
 inline constexpr const char* kHostBootFolder = "boot";
@@ -39,15 +41,22 @@ struct KeptSectors {
 
 enum class BootPurpose : uint8_t { kRun, kExport, kWriteKeptSectors };
 
+struct FurtherCard {
+  Ipv4Address address;
+  uint32_t netmask = 0;
+  SIMCLOCK_FIELDS(address, netmask)
+};
+
 struct BootPlan {
   scenario::Guest guest;
   std::vector<uint8_t> are_disks_blank;  // By number.
   BootPurpose purpose = BootPurpose::kRun;
   std::optional<ServedNames> names;  // If init is to serve them.
   bool has_control_group = false;
+  std::vector<FurtherCard> cards;
 
   [[nodiscard]] bool is_disk_blank(size_t number = 0) const { return are_disks_blank[number] != 0; }
-  SIMCLOCK_FIELDS(guest, are_disks_blank, purpose, names, has_control_group)
+  SIMCLOCK_FIELDS(guest, are_disks_blank, purpose, names, has_control_group, cards)
 };
 
 // The value of SIMCLOCK_ORDER_SIGNAL is one of these, negated, or else a step of CLOCK_REALTIME.
@@ -60,6 +69,7 @@ struct Order {
     kKillAll,
     kCorrupt,
     kQuota,
+    kReseed,
     kNamesLatency,
     kNamesErrors,
     kNamesLoss,
@@ -67,7 +77,8 @@ struct Order {
   };
   static constexpr double kCertain = 1e9;
 
-  uint32_t subject = 0;  // A process; or thousandths of a core, microseconds, a share of kCertain, or an address.
+  uint32_t subject =
+      0;  // A process; or thousandths of a core, microseconds, a share of kCertain, a salt or an address.
   uint16_t signal = 0;
   Kind kind = Kind::kStart;
   uint8_t zero = 0;

@@ -1,7 +1,9 @@
 // Starts and signals the scenario's processes as the worker orders, and tells it what becomes of them.
 #include <fcntl.h>
 #include <grp.h>
+#include <linux/random.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 #include <sys/mount.h>
 #include <sys/msg.h>
 #include <sys/prctl.h>
@@ -20,6 +22,8 @@
 #include <utility>
 
 #include "base/child_process.h"
+#include "base/file_descriptor.h"
+#include "base/serialize.h"
 #include "guest/caught_signals.h"
 #include "guest/guest.h"
 #include "guest/vm/init/control_group.h"
@@ -58,8 +62,8 @@ bool take_on(const scenario::Bounds& bounds) {
   return std::ranges::all_of(bounds.limits, set_limit);
 }
 
-[[noreturn]] void become(const scenario::Guest& guest, uint32_t index, const std::optional<ControlGroup>& group) {
-  const scenario::Process& process = guest.processes[index];
+[[noreturn]] void become(const scenario::Guest& guest, uint32_t index, const scenario::Process& process,
+                         const std::optional<ControlGroup>& group) {
   const scenario::User user = process.is_carrier() ? scenario::User::root() : guest.user;
   sigset_t none;
   sigemptyset(&none);
@@ -107,11 +111,7 @@ void remove_system_v_objects() {
 class Supervisor {
  public:
   Supervisor(const BootPlan& plan, const FileDescriptor& staging)
-      : guest_(plan.guest),
-        staging_(staging),
-        last_pids_(guest_.processes.size()),
-        awaited_port_(guest_.readiness.port),
-        names_(plan.names) {
+      : guest_(plan.guest), staging_(staging), awaited_port_(guest_.readiness.port), names_(plan.names) {
     if (plan.has_control_group) {
       group_.emplace(staging, guest_.cpu);
     }
@@ -184,11 +184,23 @@ class Supervisor {
         return corrupt_files(guest_.name);
       case Order::Kind::kQuota:
         return group_.value().set_quota(order.subject);
+      case Order::Kind::kReseed:
+        return reseed(order);
       case Order::Kind::kKillAll:
         kill(-1, SIGKILL);
         return;
       default:
         names_.value().obey(order);
+    }
+  }
+
+  // What is written goes into the kernel's pool, and its generator must then be told to take a new key from that.
+  void reseed(const Order& order) {
+    const auto pool = FileDescriptor::open("/dev/urandom", O_WRONLY);
+    check_call(write(pool.get(), &order, sizeof order), "stir the pool of random numbers");
+    check_call(ioctl(pool.get(), RNDRESEEDCRNG), "reseed the random numbers");
+    if (names_) {
+      names_->obey(order);
     }
   }
 
@@ -201,15 +213,25 @@ class Supervisor {
       remove_system_v_objects();
       check_call(sethostname(guest_.host_name().data(), guest_.host_name().size()), "set the host name");
     }
+    const auto launch = decode<scenario::Process>(read_boot_file(process));
     const pid_t pid = last_pids_[process] = check_call(fork(), "fork");
     if (pid == 0) {
-      if (guest_.processes[process].role == scenario::Process::Role::kTake) {
+      if (launch.role == scenario::Process::Role::kTake) {
         lift_read_only(guest_);
       }
-      become(guest_, process, group_);
+      become(guest_, process, launch, group_);
     }
     running_[pid] = process;
     next_look_ = last_start_ = now();
+  }
+
+  // Not through /proc, which a program may have covered.
+  [[nodiscard]] std::string read_boot_file(uint32_t process) const {
+    const std::string path = "../" + std::to_string(process);
+    const FileDescriptor file(check_call(openat(staging_.get(), path.c_str(), O_RDONLY | O_CLOEXEC), "find a command"));
+    std::string bytes(check_call(lseek(file.get(), 0, SEEK_END), "read a command"), '\0');
+    check_call(pread(file.get(), bytes.data(), bytes.size(), 0), "read a command");
+    return bytes;
   }
 
   void signal(uint32_t process, int signal) {
@@ -226,7 +248,7 @@ class Supervisor {
 
   const scenario::Guest& guest_;
   const FileDescriptor& staging_;
-  std::vector<pid_t> last_pids_;
+  std::map<uint32_t, pid_t> last_pids_;
   std::map<pid_t, uint32_t> running_;
   uint16_t awaited_port_;
   std::optional<NameService> names_;

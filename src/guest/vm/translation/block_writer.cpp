@@ -6,13 +6,13 @@
 #include <bit>
 #include <optional>
 
-#include "base/error.h"
 #include "cpu/xsave_area.h"
 #include "guest/machine/pricing/block_price.h"
 #include "guest/machine/telltales/telltale.h"
 #include "guest/machine/translation/meter.h"
 #include "guest/machine/translation/operands.h"
 #include "guest/machine/translation/served.h"
+#include "guest/vm/translation/guard.h"
 #include "guest/vm/translation/vector_areas.h"
 
 namespace simclock::vm {
@@ -25,6 +25,8 @@ using machine::Work;
 using machine::translation::GuestInstruction;
 using x86::eax;
 using x86::ecx;
+using x86::r10;
+using x86::r11;
 using x86::rax;
 using x86::rcx;
 using Kind = GuestInstruction::Kind;
@@ -33,147 +35,102 @@ constexpr uint8_t kRax = 0, kRcx = 1, kRdx = 2, kRsi = 6;
 constexpr uint16_t kRaxKept = 1 << kRax, kBothKept = kRaxKept | 1 << kRcx;
 constexpr std::array<uint8_t, 4> kBorrowedForAnArea = {kRax, kRcx, kRdx, kRsi};
 constexpr uint16_t kKeptForAnArea = kBothKept | 1 << kRdx | 1 << kRsi;
-constexpr uint32_t kCodeStart = offsetof(simclock_translations, code);
-constexpr uint32_t kRoomForADispatcher = 256;
+constexpr uint8_t kScratch = CodeWriter::kScratch, kCount = CodeWriter::kCount;
+constexpr uint32_t kRoomForADispatcher = 256, kWayInForItsOwnPage = 224;
 constexpr size_t kJumpBytes = 5;
 constexpr int kSearchPieceBits = 14;  // About 7 us.
 constexpr int kPageBits = std::countr_zero<unsigned>(SIMCLOCK_PAGE_BYTES);
 constexpr size_t kMostInstructionsAtOnce = kMostBlocksAtOnce * machine::BlockPrice::kLongest;
-constexpr size_t kMostBytesForAnInstruction = 512, kMostSitesForAnInstruction = 12;
+constexpr size_t kMostBytesForAnInstruction = 2048, kMostSitesForAnInstruction = 32;
 
 static_assert(SIMCLOCK_LONGEST_BLOCK == machine::BlockPrice::kLongest);
 
 uint32_t place_of_dispatcher(bool is_observed) { return kCodeStart + (is_observed ? kRoomForADispatcher : 0); }
 
-x86::Mem variable(size_t offset, uint32_t size = 8) { return x86::ptr_rel(SIMCLOCK_TRANSLATIONS_AT + offset, size); }
-x86::Mem work_left() { return variable(offsetof(simclock_variables, work_left)); }
 x86::Mem next_sighting() { return variable(offsetof(simclock_variables, next_sighting)); }
 x86::Mem string_rest() { return variable(offsetof(simclock_variables, string_rest)); }
 x86::Mem long_string(size_t offset, uint32_t size = 8) {
   return variable(offsetof(simclock_variables, long_string) + offset, size);
 }
-x86::Mem page_address() { return variable(offsetof(simclock_variables, page)); }
 x86::Mem x87_site(size_t offset = 0, uint32_t size = 8) {
   return variable(offsetof(simclock_variables, x87_site) + offset, size);
 }
 x86::Mem passes_breakpoint() { return variable(offsetof(simclock_variables, passes_breakpoint)); }
-x86::Mem kept(uint8_t number) { return variable(offsetof(simclock_variables, kept) + number * sizeof(uint64_t)); }
 
 x86::Gp register_of(const ZydisDecodedOperand& operand) {
   const x86::Gp whole = x86::gpq(ZydisRegisterGetId(operand.reg.value));
   return operand.size == 64 ? whole : operand.size == 32 ? whole.r32().as<x86::Gp>() : whole.r16();
 }
 
-// Writes straight into the translations, from one place on. Unless it says so, nothing that it adds changes a flag.
-class CodeWriter : public x86::Assembler, asmjit::ErrorHandler {
- public:
-  CodeWriter(simclock_translations& memory, uint32_t start) : memory_(memory), start_(start) {
-    holder_.init(asmjit::Environment::host(), SIMCLOCK_TRANSLATIONS_AT + start);
-    holder_.setErrorHandler(this);
-    holder_.textSection()->buffer() = {memory.code + (start - kCodeStart), 0, sizeof memory.code - (start - kCodeStart),
-                                       asmjit::CodeBufferFlags::kIsExternal | asmjit::CodeBufferFlags::kIsFixed};
-    holder_.attach(this);
-  }
-
-  [[nodiscard]] uint32_t here() const { return start_ + offset(); }
-
-  void note(uint64_t offset, Work unearned, uint16_t kept = 0, simclock_site_kind kind = SIMCLOCK_SITE_PROGRAM) {
-    const bool takes_its_place = has_site_here();
-    simclock_site& site = memory_.sites[takes_its_place ? memory_.site_count - 1 : memory_.site_count++];
-    const bool is_boundary =
-        (takes_its_place && site.is_boundary != 0) || (kind != SIMCLOCK_SITE_PROGRAM && kind != SIMCLOCK_SITE_CHECK);
-    site = {here(),
-            static_cast<uint16_t>(offset),
-            kept,
-            static_cast<uint32_t>(unearned),
-            static_cast<uint16_t>(kind),
-            static_cast<uint16_t>(is_boundary)};
-  }
-  // Where a thread stops whose last instruction has met a watchpoint. Even one that became no code needs its own.
-  void note_boundary(uint64_t offset, Work unearned) {
-    if (has_site_here()) {
-      nop();
-    }
-    note(offset, unearned);
-    memory_.sites[memory_.site_count - 1].is_boundary = 1;
-  }
-  void trap(simclock_site_kind kind, uint64_t offset, Work unearned = 0, uint16_t kept = 0) {
-    note(offset, unearned, kept, kind);
-    int3();
-  }
-  void keep(uint8_t number) { mov(kept(number), x86::gpq(number)); }
-  void restore(uint8_t number) { mov(x86::gpq(number), kept(number)); }
-
-  void jump_unless_rcx_is_zero(const Label& target) {
-    const Label zero = newLabel();
-    short_().jecxz(rcx, zero);
-    jmp(target);
-    bind(zero);
-  }
-
-  // It changes rcx.
-  void jump_if_rcx_is_negative(const Label& target) {
-    bswap(rcx);
-    movzx(ecx, x86::cl);
-    jump_unless_rcx_is_zero(target);
-  }
-
-  // Returns what is left to add to the register, for the address of that offset.
-  int32_t load_page(uint8_t number, uint64_t offset) {
-    mov(x86::gpq(number), page_address());
-    auto rest = static_cast<int64_t>(offset);
-    if (rest > INT32_MAX) {
-      lea(x86::gpq(number), x86::ptr(x86::gpq(number), INT32_MAX));
-      rest -= INT32_MAX;
-    }
-    return static_cast<int32_t>(rest);
-  }
-  void load_address(uint8_t number, uint64_t offset) {
-    lea(x86::gpq(number), x86::ptr(x86::gpq(number), load_page(number, offset)));
-  }
-
- private:
-  [[nodiscard]] bool has_site_here() const {
-    return memory_.site_count > 0 && memory_.sites[memory_.site_count - 1].code == here();
-  }
-
-  void handleError(asmjit::Error, const char* message, BaseEmitter*) override {
-    fatal(std::string("a translation for a VM could not be assembled: ") + message);
-  }
-
-  asmjit::CodeHolder holder_;
-  simclock_translations& memory_;
-  uint32_t start_;
-};
-
-// Goes to the translation of the address in rax, whose own value has been kept.
+// Goes to the translation of the address in r10, unless the budget is spent. A jump within a page has its own way in,
+// which does not look at that, since the jump would not have come here if its target had been translated sooner.
 void write_dispatcher(CodeWriter& a, bool is_observed) {
+  constexpr int kTopByte = 56;
   const x86::Mem target = variable(offsetof(simclock_variables, target));
-  const x86::Mem next = variable(offsetof(simclock_variables, next));
-  const Label miss = a.newLabel();
+  const Label is_possible = a.newLabel(), look_up = a.newLabel(), miss = a.newLabel(), spent = a.newLabel();
   a.keep(kRcx);
-  a.mov(target, rax);
+  a.mov(target, r10);
   a.mov(ecx, SIMCLOCK_ADDRESS_BITS);
-  a.shrx(rcx, rax, rcx);
-  a.jump_unless_rcx_is_zero(miss);
-  a.mov(ecx, kPageBits);
-  a.shrx(rax, rax, rcx);
-  a.lea(rcx, x86::ptr_rel(SIMCLOCK_DIRECTORY_AT));
-  a.mov(rcx, x86::ptr(rcx, rax, 3));
-  a.short_().jecxz(rcx, miss);
-  a.rorx(rax, rax, 64 - kPageBits);
-  a.mov(page_address(), rax);
-  a.mov(rax, target);
-  a.mov(ecx, x86::ptr(rcx, rax, 2, is_observed ? PageEntries::extent * sizeof(uint32_t) : 0));
-  a.short_().jecxz(rcx, miss);
-  a.lea(rax, variable(0));
-  a.lea(rax, x86::ptr(rax, rcx));
-  a.mov(next, rax);
-  a.restore(kRax);
-  a.restore(kRcx);
-  a.jmp(next);
+  a.shrx(rcx, r10, rcx);
+  a.short_().jecxz(rcx, is_possible);
   a.bind(miss);
-  a.trap(SIMCLOCK_SITE_MISS, 0, 0, kBothKept);
+  a.trap(SIMCLOCK_SITE_MISS, 0, 0, 1 << kRcx);
+  a.bind(spent);
+  a.trap(SIMCLOCK_SITE_ARRIVAL, 0, 0, 1 << kRcx);
+  a.bind(is_possible);
+  a.rorx(rcx, r11, kTopByte);
+  a.not_(ecx);
+  a.movzx(ecx, x86::cl);
+  a.short_().jecxz(rcx, spent);
+  a.bind(look_up);
+  a.mov(ecx, kPageBits);
+  a.shrx(r10, r10, rcx);
+  a.mov(rcx, SIMCLOCK_DIRECTORY_AT);
+  a.mov(rcx, x86::ptr(rcx, r10, 3));
+  a.short_().jecxz(rcx, miss);
+  a.rorx(r10, r10, 64 - kPageBits);
+  a.mov(page_address(), r10);
+  a.mov(r10, target);
+  a.mov(ecx, x86::ptr(rcx, r10, 2, is_observed ? PageEntries::extent * sizeof(uint32_t) : 0));
+  a.short_().jecxz(rcx, miss);
+  a.lea(r10, x86::ptr_rel(SIMCLOCK_TRANSLATIONS_AT));
+  a.lea(r10, x86::ptr(r10, rcx));
+  a.restore(kRcx);
+  a.jmp(r10);
+  a.embedUInt8(0, kWayInForItsOwnPage - a.offset());
+  a.keep(kRcx);
+  a.mov(target, r10);
+  a.jmp(look_up);
+}
+
+bool names(const GuestInstruction& instruction, uint8_t number) { return (instruction.registers >> number & 1) != 0; }
+bool writes(const GuestInstruction& instruction, uint8_t number) {
+  return (instruction.written_registers >> number & 1) != 0;
+}
+
+// It may be true of one that does not, which only makes that slower.
+bool uses_gs(const GuestInstruction& instruction) {
+  if (instruction.ends_block() && !instruction.pointer.in_memory) {
+    return false;
+  }
+  constexpr uint8_t kGsPrefix = 0x65, kRep = 0xf3;
+  constexpr std::array<uint8_t, 2> kGroupOfRdgsbase = {0x0f, 0xae};
+  constexpr std::string_view kPrefixes = "\x26\x2e\x36\x3e\x64\x65\x66\x67\xf0\xf2\xf3";
+  const ByteView bytes = instruction.bytes();
+  const auto opcode = std::ranges::find_if_not(bytes, [&](uint8_t byte) {
+    return (byte & 0xf0) == 0x40 || kPrefixes.find(static_cast<char>(byte)) != std::string_view::npos;
+  });
+  const auto has = [&](uint8_t prefix) { return std::find(bytes.begin(), opcode, prefix) != opcode; };
+  return has(kGsPrefix) ||
+         (has(kRep) && bytes.end() - opcode > 2 && std::equal(opcode, opcode + 2, kGroupOfRdgsbase.begin()));
+}
+
+// Every loop has such a block, or goes through the dispatcher.
+bool may_loop(const PageBlock& block) {
+  const GuestInstruction& last = block.instructions.back();
+  return (last.kind == Kind::kJump || last.kind == Kind::kConditionalJump || last.kind == Kind::kCounterJump ||
+          last.kind == Kind::kCall) &&
+         last.target() <= last.address;
 }
 
 // Some blocks of one page. Each pays as it begins, and a thread that stops within one gets back what it has not run.
@@ -196,40 +153,27 @@ class Batch {
       places[block->first] = a.here();
       add_block(block->first, block->second);
     }
-    for (const Trap& trap : traps_) {
-      a.bind(trap.label);
-      a.trap(trap.kind, trap.offset, trap.unearned, trap.kept);
-    }
+    a.add_later_traps();
     return places;
   }
 
  private:
-  struct Trap {
-    Label label;
-    simclock_site_kind kind;
-    uint64_t offset;
-    Work unearned;
-    uint16_t kept;
-  };
-
-  Label trap_later(simclock_site_kind kind, uint64_t offset, Work unearned, uint16_t kept) {
-    return traps_.emplace_back(Trap{a.newLabel(), kind, offset, unearned, kept}).label;
-  }
-
   void add_block(uint64_t offset, const PageBlock& block) {
     const bool is_at_breakpoint = has_breakpoint(page_, offset);
+    a.begin_block();
     a.note_boundary(offset, 0);
-    if (is_at_breakpoint) {
-      add_breakpoint(offset);
-    }
-    if (page_.is_observed != 0) {
-      add_check_for_room(offset);
-    }
+    // These two come first, since a thread that finds no translation at all has to stop just as one that finds this.
     if (block.end > SIMCLOCK_PAGE_BYTES) {
       add_edge_check(offset);
     }
     if (block.checks_itself) {
       add_self_check(offset, block.end);
+    }
+    if (is_at_breakpoint) {
+      add_breakpoint(offset);
+    }
+    if (page_.is_observed != 0) {
+      add_check_for_room(offset);
     }
     if (block.instructions.empty()) {
       a.note(offset, 0);
@@ -245,8 +189,13 @@ class Batch {
         price.add(instruction.operation);
       }
     }
-    add_payment(offset, price.total());
-    for (size_t index = 0; index < earned.size(); ++index) {
+    a.lea(r11, x86::ptr(r11, static_cast<int32_t>(-price.total())));
+    if (may_loop(block)) {
+      a.probe(r11, SIMCLOCK_SITE_BUDGET_PROBE, offset, price.total());
+    }
+    earned.push_back(price.total());
+    Guard guard(a);
+    for (size_t index = 0; index < block.instructions.size(); ++index) {
       const GuestInstruction& instruction = block.instructions[index];
       a.note_boundary(instruction.address, price.total() - earned[index]);
       if (page_.is_observed != 0) {
@@ -256,7 +205,12 @@ class Batch {
       if (is_at_breakpoint && index == 0 && instruction.kind != Kind::kString) {
         a.mov(passes_breakpoint(), 0);
       }
+      give_registers(instruction, guard, price.total() - earned[index]);
       add_instruction(instruction, price.total() - earned[index]);
+      if (!instruction.ends_block()) {
+        take_registers(instruction);
+        guard.add_after(instruction, price.total() - earned[index + 1]);
+      }
       if (is_at_breakpoint && index == 0 && instruction.kind == Kind::kString) {
         a.mov(passes_breakpoint(), 0);
       }
@@ -266,7 +220,44 @@ class Batch {
     }
   }
 
-  void jump_to_dispatcher() { a.jmp(Imm(SIMCLOCK_TRANSLATIONS_AT + place_of_dispatcher(page_.is_observed != 0))); }
+  void jump_to_dispatcher(uint32_t way_in = 0) {
+    a.jmp(Imm(SIMCLOCK_TRANSLATIONS_AT + place_of_dispatcher(page_.is_observed != 0) + way_in));
+  }
+
+  // One that is served may change any of them, and the thread stops straight after it.
+  void give_registers(const GuestInstruction& instruction, Guard& guard, Work unearned) {
+    if (instruction.kind == Kind::kIdle || instruction.kind == Kind::kSyscall) {
+      return;
+    }
+    const bool is_served = instruction.kind == Kind::kServed;
+    if (is_served || names(instruction, kCount)) {
+      a.give_count_register();
+    }
+    guard.add_before(instruction, unearned);
+    if (is_served || uses_gs(instruction)) {
+      a.give_gs();
+    }
+    if (is_served) {
+      a.give_scratch_register();
+    } else if (names(instruction, kScratch) && instruction.overwritten != kScratch) {
+      a.restore(kScratch);
+    }
+  }
+
+  void take_registers(const GuestInstruction& instruction) {
+    if (instruction.kind == Kind::kIdle) {
+      return;
+    }
+    if (writes(instruction, kScratch)) {
+      a.keep(kScratch);
+    }
+    if (names(instruction, kCount)) {
+      a.take_count_register(writes(instruction, kCount));
+    }
+    if (uses_gs(instruction)) {
+      a.take_gs();
+    }
+  }
 
   void add_breakpoint(uint64_t offset) {
     const Label passes = a.newLabel();
@@ -291,7 +282,7 @@ class Batch {
   void add_sighting(const GuestInstruction& instruction) {
     constexpr int32_t kSize = sizeof(simclock_sighting);
     constexpr int32_t kOrigin =
-        offsetof(simclock_translations, sightings) + SIMCLOCK_MAX_SIGHTINGS * sizeof(simclock_sighting);
+        offsetof(simclock_workspace, sightings) + SIMCLOCK_MAX_SIGHTINGS * sizeof(simclock_sighting);
     const auto field = [](size_t offset, uint32_t size) { return x86::ptr(rax, static_cast<int32_t>(offset), size); };
     const auto [number, has_addresses] = observed_.add(instruction);
     a.keep(kRax);
@@ -307,10 +298,11 @@ class Batch {
     a.mov(field(offsetof(simclock_sighting, instruction), 4), number);
     for (unsigned left = has_addresses ? instruction.registers : 0; left != 0; left &= left - 1) {
       const auto index = static_cast<uint8_t>(std::countr_zero(left));
-      if (index <= kRcx) {
+      const bool is_kept = index <= kRcx || index == kScratch || index == kCount;
+      if (is_kept) {
         a.mov(rcx, kept(index));
       }
-      a.mov(field(index * sizeof(uint64_t), 8), x86::gpq(std::max(index, kRcx)));
+      a.mov(field(index * sizeof(uint64_t), 8), is_kept ? rcx : x86::gpq(index));
     }
     a.restore(kRax);
     a.restore(kRcx);
@@ -326,7 +318,7 @@ class Batch {
     a.mov(may_cross, 0);
     a.jump_unless_rcx_is_zero(allowed);
     a.rorx(rax, page_address(), kPageBits);
-    a.lea(rcx, x86::ptr_rel(SIMCLOCK_DIRECTORY_AT + sizeof(uint64_t)));
+    a.mov(rcx, SIMCLOCK_DIRECTORY_AT + sizeof(uint64_t));
     a.mov(rcx, x86::ptr(rcx, rax, 3));
     a.jump_unless_rcx_is_zero(allowed);
     a.trap(SIMCLOCK_SITE_EDGE, offset, 0, kBothKept);
@@ -337,7 +329,7 @@ class Batch {
 
   // The next page is read only if the part in this one still matches. The pieces are aligned, for the alignment check.
   [[gnu::target("sse4.2")]] void add_self_check(uint64_t start, uint64_t end) {
-    const Label stale = trap_later(SIMCLOCK_SITE_STALE, start, 0, kBothKept);
+    const Label stale = a.trap_later(SIMCLOCK_SITE_STALE, start, 0, kBothKept);
     a.keep(kRax);
     a.keep(kRcx);
     a.note(start, 0, kBothKept, SIMCLOCK_SITE_CHECK);
@@ -362,15 +354,6 @@ class Batch {
     a.restore(kRcx);
   }
 
-  void add_payment(uint64_t offset, Work price) {
-    a.keep(kRcx);
-    a.mov(rcx, work_left());
-    a.lea(rcx, x86::ptr(rcx, static_cast<int32_t>(-price)));
-    a.mov(work_left(), rcx);
-    a.jump_if_rcx_is_negative(trap_later(SIMCLOCK_SITE_STOP, offset, price, 1 << kRcx));
-    a.restore(kRcx);
-  }
-
   void add_instruction(const GuestInstruction& instruction, Work unearned) {
     switch (instruction.kind) {
       case Kind::kIdle:
@@ -383,6 +366,7 @@ class Batch {
                                              : add_compared_string(instruction, unearned);
       case Kind::kStoresX87Site:
         add_x87_environment(instruction, unearned);
+        take_registers(instruction);
         return add_last_jump(instruction.end());
       case Kind::kJump:
         return add_last_jump(instruction.target());
@@ -391,13 +375,17 @@ class Batch {
       case Kind::kCounterJump:
         return add_counter_jump(instruction);
       case Kind::kCall:
-        a.keep(kRax);
-        push_return_address(instruction, kRax, unearned, kRaxKept);
+        a.load_address(kScratch, instruction.end());
+        a.note(instruction.address, unearned);
+        a.push(r10);
         return add_last_jump(instruction.target());
       case Kind::kIndirectJump:
       case Kind::kIndirectCall:
       case Kind::kReturn:
         return add_indirect_branch(instruction, unearned);
+      case Kind::kSyscall:
+        a.nop();  // Before the call, the thread stands at its boundary.
+        return a.trap(SIMCLOCK_SITE_CALL, instruction.end());
       default:
         // It may trap, or set the trap flag.
         add_served(instruction, unearned);
@@ -437,6 +425,9 @@ class Batch {
       case kXrstor:
       case kFxsave:
         return add_vector_move(instruction, decoded, unearned);
+      case kRdtsc:
+      case kRdtscp:
+        return a.trap(SIMCLOCK_SITE_REFUSAL, instruction.address, unearned);
       case kCpuid:
       case kForbidden:
         a.hlt();
@@ -538,22 +529,30 @@ class Batch {
       a.embed(instruction.code.data(), instruction.size);
       return;
     }
+    if (!names(instruction, kScratch) && instruction.prefix != GuestInstruction::Prefix::kForbidden &&
+        instruction.kind != Kind::kServed) {
+      return add_based_copy(instruction, kScratch, unearned);
+    }
     const uint8_t base = machine::translation::register_unused_by(instruction);
     a.keep(base);
+    add_based_copy(instruction, base, unearned);
+    a.restore(base);
+  }
+
+  void add_based_copy(const GuestInstruction& instruction, uint8_t base, Work unearned) {
     const auto code = machine::translation::based_on(instruction, base, a.load_page(base, instruction.target()));
     a.note(instruction.address, unearned, 1 << base);
     a.embed(code.data(), code.size());
-    a.restore(base);
   }
 
   // Subtracts rcx, with it and rax kept.
   void pay_rcx() {
+    const x86::Mem credit = variable(offsetof(simclock_variables, string_credit));
     a.not_(rcx);
-    for (const x86::Mem& count : {work_left(), variable(offsetof(simclock_variables, string_credit))}) {
-      a.mov(rax, count);
-      a.lea(rax, x86::ptr(rax, rcx, 0, 1));
-      a.mov(count, rax);
-    }
+    a.lea(r11, x86::ptr(r11, rcx, 0, 1));
+    a.mov(rax, credit);
+    a.lea(rax, x86::ptr(rax, rcx, 0, 1));
+    a.mov(credit, rax);
   }
 
   // With rax and rcx kept. Where pieces end follows from the count that is left, so a fault does not move them.
@@ -606,7 +605,7 @@ class Batch {
 
   // The kernel adds the rest of the string to rcx, which is 0. So after the last piece the thread goes on with none.
   void stop_after_piece(const GuestInstruction& instruction, Work unearned) {
-    const Label stop = trap_later(SIMCLOCK_SITE_STOP, instruction.address, unearned, 1 << kRcx);
+    const Label stop = a.trap_later(SIMCLOCK_SITE_STOP, instruction.address, unearned, 1 << kRcx);
     a.keep(kRcx);
     for (const x86::Mem& reason : {string_rest(), long_string(offsetof(simclock_string, bytes))}) {
       a.mov(rcx, reason);
@@ -670,7 +669,7 @@ class Batch {
     a.jmp(done);
     a.bind(has_more);
     a.j(seeks_equal ? x86::CondCode::kNE : x86::CondCode::kE,
-        trap_later(SIMCLOCK_SITE_STOP, instruction.address, unearned, kBothKept));
+        a.trap_later(SIMCLOCK_SITE_STOP, instruction.address, unearned, kBothKept));
     a.mov(string_rest(), 0);
     a.bind(done);
     a.mov(rax, kept(kRcx));
@@ -691,9 +690,8 @@ class Batch {
       a.emit(x86::Inst::kIdJmp, *translation);
       return;
     }
-    a.keep(kRax);
-    a.load_address(kRax, offset);
-    jump_to_dispatcher();
+    a.load_address(kScratch, offset);
+    jump_to_dispatcher(offset < SIMCLOCK_PAGE_BYTES ? kWayInForItsOwnPage : 0);
   }
 
   void add_last_jump(uint64_t offset) {
@@ -725,13 +723,6 @@ class Batch {
     add_last_jump(instruction.end());
   }
 
-  void push_return_address(const GuestInstruction& call, uint8_t scratch, Work unearned, uint16_t kept) {
-    a.load_address(scratch, call.end());
-    a.note(call.address, unearned, kept);
-    a.push(x86::gpq(scratch));
-    a.restore(scratch);
-  }
-
   void add_indirect_branch(const GuestInstruction& branch, Work unearned) {
     constexpr int32_t kSlot = sizeof(uint64_t);
     const int32_t popped = branch.kind == Kind::kReturn         ? kSlot + static_cast<uint16_t>(branch.distance)
@@ -739,24 +730,27 @@ class Batch {
                                                                 : 0;
     a.mov(variable(offsetof(simclock_variables, last_branch)),
           popped * SIMCLOCK_PAGE_BYTES + static_cast<int32_t>(branch.address));
-    a.keep(kRax);
-    a.note(branch.address, unearned, kRaxKept);
+    a.note(branch.address, unearned);
     if (branch.kind == Kind::kReturn) {
-      a.pop(rax);
+      a.pop(r10);
       if (branch.distance != 0) {
         a.lea(x86::rsp, x86::ptr(x86::rsp, static_cast<uint16_t>(branch.distance)));
       }
     } else if (!branch.pointer.in_memory) {
-      a.mov(rax, x86::gpq(branch.pointer.base));
+      a.mov(r10, x86::gpq(branch.pointer.base));
     } else {
-      const int32_t rest = branch.is_rip_relative() ? a.load_page(kRax, branch.target()) : 0;
+      const int32_t rest = branch.is_rip_relative() ? a.load_page(kScratch, branch.target()) : 0;
       GuestInstruction::Pointer place = branch.pointer;
-      place.base = branch.is_rip_relative() ? kRax : place.base;
-      a.mov(rax, machine::translation::place_of(place, branch.is_rip_relative() ? rest : branch.distance));
+      place.base = branch.is_rip_relative() ? kScratch : place.base;
+      a.mov(r10, machine::translation::place_of(place, branch.is_rip_relative() ? rest : branch.distance));
     }
+    take_registers(branch);
     if (branch.kind == Kind::kIndirectCall) {
       a.keep(kRcx);
-      push_return_address(branch, kRcx, unearned, kBothKept);
+      a.load_address(kRcx, branch.end());
+      a.note(branch.address, unearned, 1 << kRcx);
+      a.push(rcx);
+      a.restore(kRcx);
     }
     jump_to_dispatcher();
   }
@@ -768,7 +762,6 @@ class Batch {
   ObservedInstructions& observed_;
   std::map<uint64_t, Label> starts_;
   std::optional<uint64_t> following_;  // The block that is written next.
-  std::vector<Trap> traps_;
 };
 
 }  // namespace

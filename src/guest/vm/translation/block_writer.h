@@ -15,7 +15,7 @@ using PageEntries = std::span<uint32_t, SIMCLOCK_PAGE_BYTES>;
 // Whether the instruction that `code` starts with would, if it ran in place.
 bool tells_of_host(ByteView code);
 
-// Adds machine code, and the sites that explain it, to a VM's translations.
+// Adds machine code, and the sites that explain it, to the translations.
 class BlockWriter {
  public:
   BlockWriter(simclock_translations& memory, ObservedInstructions& observed) : memory_(memory), observed_(observed) {}

@@ -19,6 +19,7 @@ class ObservedInstructions {
 
   Entry add(const machine::translation::GuestInstruction& instruction);
   void show(std::span<const simclock_sighting> sightings, machine::InstructionObserver& observer) const;
+  [[nodiscard]] size_t size() const { return all_.size(); }
 
  private:
   std::unordered_map<uint64_t, uint32_t> numbers_;  // By the hash of their bytes.

@@ -21,7 +21,7 @@ using x86::rsi;
 constexpr int kWordBytes = 8, kWordShift = 3;
 
 x86::Mem in_host_area(size_t offset) {
-  return x86::ptr_rel(SIMCLOCK_TRANSLATIONS_AT + offsetof(simclock_translations, host_area) + offset);
+  return x86::ptr_rel(SIMCLOCK_LINK_AT + offsetof(simclock_workspace, host_area) + offset);
 }
 
 class AreaCode {

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <optional>
 
 #include "base/parallel.h"
 #include "records/analysis/audit/folder_audit.h"
@@ -26,7 +27,7 @@ class Auditor {
         streams_([&] { return StreamAudit(run_, decisions_, guests_, findings_); }) {}
 
   Audit run() {
-    side_by_side({[&] { noting_damage([&] { run_.load_network(); }); },
+    side_by_side({[&] { noting_damage([&] { read_network(); }); },
                   [&] {
                     noting_damage([&] {
                       decisions_ = decisions_of(run_);
@@ -60,6 +61,13 @@ class Auditor {
     } catch (const DamagedRecords& damage) {
       findings_.fail(check, damage.what());
       damaged_ = true;
+    }
+  }
+
+  void read_network() {
+    run_.load_network();
+    if (run_.scenario.trace != TraceLevel::kOff) {
+      paths_ = best_case_paths(run_.scenario.network);
     }
   }
 
@@ -104,7 +112,7 @@ class Auditor {
       findings_.skip(Check::kNotEarly, "packets' times are not recorded with `trace: off`");
     } else {
       check_fates();
-      check_least_latency(run_, quickest, findings_);
+      check_least_latency(run_, paths_.value(), quickest, findings_);
     }
     noting_damage([&] { check_repeats(run_, findings_); });
     noting_damage([&] { check_summary(run_, totals, findings_); }, Check::kSummary);
@@ -150,6 +158,7 @@ class Auditor {
 
   SavedRun& run_;
   events::Decisions decisions_;
+  std::optional<ShortestPaths> paths_;
   Findings findings_;
   std::vector<GuestAudit> guests_;
   tbb::enumerable_thread_specific<StreamAudit> streams_;

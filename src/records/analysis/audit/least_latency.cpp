@@ -7,13 +7,10 @@
 #include <algorithm>
 #include <numeric>
 
-#include "records/analysis/audit/shortest_paths.h"
 #include "records/analysis/text.h"
 
 namespace simclock::records {
-namespace {
 
-// Each link at the best that it ever is, for the smallest packet.
 ShortestPaths best_case_paths(const scenario::Network& network) {
   std::vector<int64_t> crossings;
   crossings.reserve(network.specs.size());
@@ -30,8 +27,6 @@ ShortestPaths best_case_paths(const scenario::Network& network) {
   }
   return {static_cast<uint32_t>(network.routers.size()), links};
 }
-
-}  // namespace
 
 void QuickestPackets::retire(const Entry& entry) {
   retired_.push_back(entry);
@@ -55,11 +50,14 @@ const std::vector<QuickestPackets::Entry>& QuickestPackets::finish() {
   return retired_;
 }
 
-void check_least_latency(const SavedRun& run, const std::vector<QuickestPackets*>& quickest, Findings& findings) {
+void check_least_latency(const SavedRun& run, const ShortestPaths& paths, const std::vector<QuickestPackets*>& quickest,
+                         Findings& findings) {
   const auto& guests = run.scenario.guests;
-  const ShortestPaths paths = best_case_paths(run.scenario.network);
-  std::vector<uint32_t> routers;
-  std::ranges::transform(guests, std::back_inserter(routers), &scenario::Guest::router);
+  const scenario::Cards cards(run.scenario);
+  std::vector<uint32_t> routers(cards.count());
+  for (scenario::CardId card = 0; card < routers.size(); ++card) {
+    routers[card] = cards.router_of(card);
+  }
   std::vector<GuestId> in_order(guests.size());
   std::iota(in_order.begin(), in_order.end(), 0);
   std::ranges::sort(in_order, {}, [&](GuestId guest) { return paths.turn_of(routers[guest]); });
@@ -69,12 +67,12 @@ void check_least_latency(const SavedRun& run, const std::vector<QuickestPackets*
     ShortestPaths::Searches& searches = all_searches.local();
     for (const auto& packet : quickest[destination]->finish()) {
       const int64_t least =
-          paths.distance(routers[destination], routers[packet.source], searches).value_or(kForever.count());
+          paths.distance(routers[packet.destination], routers[packet.source], searches).value_or(kForever.count());
       if (packet.between_routers.count() < least) {
         findings.fail(Check::kNotEarly,
                       fmt::format("the packet that {} sent to {} at {} s arrived {} ns sooner than any path allows",
-                                  run.name_of(packet.source), run.name_of(destination), seconds_text(packet.sent),
-                                  least - packet.between_routers.count()));
+                                  cards.name_of(packet.source), cards.name_of(packet.destination),
+                                  seconds_text(packet.sent), least - packet.between_routers.count()));
       }
     }
   });

@@ -6,15 +6,18 @@
 #include <vector>
 
 #include "records/analysis/audit/findings.h"
+#include "records/analysis/audit/shortest_paths.h"
 #include "records/analysis/saved_run.h"
+#include "scenario/cards.h"
 
 namespace simclock::records {
 
-// For one destination: the quickest packet from each source.
+// For one destination: the quickest packet from each card.
 class QuickestPackets {
  public:
   struct Entry {
-    GuestId source = 0;
+    scenario::CardId source = 0;
+    scenario::CardId destination = 0;
     Duration between_routers = kForever;  // Its latency, less both access links' share.
     Instant sent;
   };
@@ -27,7 +30,7 @@ class QuickestPackets {
 
   void note(uint32_t flow, const Entry& packet) {
     if (flow >= by_flow_.size()) {
-      by_flow_.resize(flow + 1, {.source = packet.source});
+      by_flow_.resize(flow + 1, {packet.source, packet.destination});
     }
     Entry& entry = by_flow_[flow];
     if (entry.source != packet.source) [[unlikely]] {
@@ -50,7 +53,11 @@ class QuickestPackets {
   size_t compacted_ = 0;
 };
 
-// `quickest` is by destination. Needs the run's network.
-void check_least_latency(const SavedRun& run, const std::vector<QuickestPackets*>& quickest, Findings& findings);
+// Each link at the best that it ever is, for the smallest packet.
+ShortestPaths best_case_paths(const scenario::Network& network);
+
+// `quickest` is by destination.
+void check_least_latency(const SavedRun& run, const ShortestPaths& paths, const std::vector<QuickestPackets*>& quickest,
+                         Findings& findings);
 
 }  // namespace simclock::records

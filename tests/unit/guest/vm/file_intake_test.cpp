@@ -14,6 +14,7 @@ using testing::HasSubstr;
 class Transcript final : public guest::FileSink {
  public:
   void begin(std::string_view path, uint32_t /*mode*/) override { text.append(path).append("("); }
+  void end_as_sent(const ContentId& /*id*/) override { text += "as sent) "; }
   void contents(uint64_t /*offset*/, ByteView bytes) override { text.append(as_text(bytes)); }
   void stored_blocks(uint64_t, std::span<const blocks::BlockId>) override { ADD_FAILURE(); }
   void end(uint64_t size) override { text += ")" + std::to_string(size) + " "; }

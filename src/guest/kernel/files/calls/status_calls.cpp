@@ -7,6 +7,7 @@
 
 #include "guest/kernel/files/calls/calls.h"
 #include "guest/kernel/files/disk/disk.h"
+#include "guest/kernel/files/system/mount_list.h"
 #include "guest/kernel/files/tree/volume.h"
 
 namespace simclock::kernel {
@@ -122,10 +123,12 @@ SyscallResult sys_getdents(Thread& thread, int fd, UserBytes bytes, uint32_t siz
   return folder->read_entries(thread.process(), buffer, kLayout);
 }
 
-struct statfs describe_mount(const Node& node) {
+struct statfs describe_mount(Kernel& kernel, const Node& node) {
   constexpr int kFlagsAreValid = 0x20;
   const Mount mount = node.drive().is_raw() ? Mount::kDevices : node.mount();
-  const MountFacts& facts = facts_of(mount);
+  const bool is_control_group =
+      mount == Mount::kSys && has_quota(kernel) && node.path().starts_with(kControlGroup.path);
+  const MountFacts& facts = is_control_group ? kControlGroup : facts_of(mount);
   struct statfs status {};
   status.f_type = facts.magic;
   status.f_bsize = status.f_frsize = kBlockBytes;
@@ -148,11 +151,11 @@ struct statfs describe_mount(const Node& node) {
 }
 
 SyscallResult sys_statfs(Thread& thread, UserString path, UserPtr<struct statfs> answer) {
-  return answer.write(describe_mount(*TRY(find_node(thread, AT_FDCWD, path))));
+  return answer.write(describe_mount(thread.kernel(), *TRY(find_node(thread, AT_FDCWD, path))));
 }
 
 SyscallResult sys_fstatfs(Thread& thread, int fd, UserPtr<struct statfs> answer) {
-  return answer.write(describe_mount(*TRY(node_of_any_descriptor(thread, fd))));
+  return answer.write(describe_mount(thread.kernel(), *TRY(node_of_any_descriptor(thread, fd))));
 }
 
 }  // namespace

@@ -14,7 +14,9 @@ Pages ReadAhead::after(Pages wanted, Pages file) {
   // Only the latest read can be followed by another of its own pages: to come back to one later is no sequence.
   auto found = std::ranges::find_if(sequences_, [&](const Sequence& each) {
     const bool is_latest = &each == sequences_.data();
-    return wanted.first <= each.last.end && wanted.first >= (is_latest ? each.last.first : each.last.end - 1) &&
+    // One comparison, since the processor cannot foresee on which side a random read lies.
+    const uint64_t from = is_latest ? each.last.first : each.last.end - 1;
+    return wanted.first - from <= each.last.end - from && from <= each.last.end &&
            (is_latest || wanted.end > each.last.end || each.window > 0);
   });
   const bool in_sequence = found != sequences_.end() || wanted.first == file.first;

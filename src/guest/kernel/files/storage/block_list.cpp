@@ -55,9 +55,7 @@ void BlockList::write(uint64_t offset, ByteView bytes) {
       write_within_block(offset, bytes.first(done));
     } else {
       Group stored;
-      for (size_t index = 0; index < whole.count(); ++index) {
-        stored[index] = store_block(&bytes[index * kSummedBytes], guest_);
-      }
+      store_blocks(bytes, guest_, std::span(stored).first(whole.count()));
       replace(whole.first, std::span(stored).first(whole.count()));
     }
     offset += done;
@@ -69,7 +67,9 @@ void BlockList::write_within_block(uint64_t offset, ByteView bytes) {
   blocks::Block block;
   read_part_of_block(at(offset / kSummedBytes), 0, block);
   copy_bytes(bytes, &block[offset % kSummedBytes]);
-  replace(offset / kSummedBytes, std::array{store_block(block.data(), guest_)});
+  std::array<BlockId, 1> stored{};
+  store_blocks(block, guest_, stored);
+  replace(offset / kSummedBytes, stored);
 }
 
 void BlockList::replace(uint64_t first, std::span<const BlockId> blocks) {

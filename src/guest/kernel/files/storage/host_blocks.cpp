@@ -33,14 +33,15 @@ void use_store(const char* doing, Work work) {
 
 }  // namespace
 
-BlockId store_block(const uint8_t* block, GuestId guest) {
-  std::optional<BlockId> stored;
+void store_blocks(ByteView bytes, GuestId guest, std::span<BlockId> blocks) {
   use_store("write", [&](const blocks::Store& store) {
-    while (!(stored = store.put(block, guest))) {
-      blocks::Keeper(store).make_room();
+    while (!blocks.empty()) {
+      const size_t done = store.put(bytes, guest, blocks);
+      done == 0 ? blocks::Keeper(store).make_room() : void();
+      bytes = bytes.subspan(done * blocks::kBlockBytes);
+      blocks = blocks.subspan(done);
     }
   });
-  return stored.value();
 }
 
 void read_stored_blocks(std::span<const BlockId> blocks, MutableByteView bytes) {

@@ -11,8 +11,8 @@ using blocks::BlockId;
 // In the descriptor_cache.
 inline constexpr uint64_t kOwnerOfPacks = UINT64_MAX - 7;
 
-// Gives a new reference.
-BlockId store_block(const uint8_t* block, GuestId guest);
+// Gives a new reference for each whole block of the bytes.
+void store_blocks(ByteView bytes, GuestId guest, std::span<BlockId> blocks);
 void read_stored_blocks(std::span<const BlockId> blocks, MutableByteView bytes);
 void read_part_of_block(BlockId block, size_t offset, MutableByteView bytes);
 

@@ -2,7 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "guest/kernel/files/tree/mount.h"
+#include "guest/kernel/core/scheduler.h"
+#include "guest/kernel/core/thread.h"
 
 namespace simclock::kernel {
 namespace {
@@ -32,7 +33,6 @@ std::vector<Line> lines_for(const scenario::Guest& guest, bool has_quota) {
     }
   }
   if (has_quota) {
-    constexpr MountFacts kControlGroup{"cgroup2", "/sys/fs/cgroup", "cgroup2", CGROUP2_SUPER_MAGIC, 0, 21};
     lines.push_back({kControlGroup, kControlGroup.path});
   }
   for (size_t index = 0; index < guest.mounts.size(); ++index) {
@@ -50,6 +50,10 @@ std::vector<Line> lines_for(const scenario::Guest& guest, bool has_quota) {
 }
 
 }  // namespace
+
+bool has_quota(Kernel& kernel) {
+  return kernel.spec().cpu.quota_thousandths > 0 || kernel.scheduler().throttling.budget > 0ns;
+}
 
 std::string mounts_text(const scenario::Guest& guest, bool has_quota) {
   std::string text;

@@ -6,6 +6,7 @@
 #include "guest/kernel/net/inet/icmp_error.h"
 #include "guest/kernel/net/inet/inet_socket.h"
 #include "guest/kernel/net/inet/unsent_datagrams.h"
+#include "scenario/cards.h"
 
 namespace simclock::kernel {
 
@@ -91,8 +92,9 @@ class DatagramSocket : public InetSocket {
   bool receive_shut_ = false;
   bool send_shut_ = false;
   std::optional<Draft> corked_;
-  UnsentDatagrams unsent_;
+  std::array<UnsentDatagrams, scenario::kMaxCardsOfGuest> unsent_;  // By card.
   RoomRelay room_{*this};
+  size_t card_awaited_ = 0;
 };
 
 }  // namespace simclock::kernel

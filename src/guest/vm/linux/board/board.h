@@ -2,15 +2,12 @@
 #pragma once
 
 #include <linux/simclock.h>
-#include <simclock_host.h>
 
-#include "translation.h"
+#include "host.h"
+#include "link.h"
+#include "shared_files.h"
 
-struct simclock_answer {
-  struct simclock_reply reply;
-  u8 payload[SIMCLOCK_MAX_PAYLOAD];
-  size_t size;
-};
+enum { SIMCLOCK_CODE_SEGMENT = 0x33, SIMCLOCK_STACK_SEGMENT = 0x2b };
 
 // What a thread has done between two stops.
 struct simclock_run {
@@ -26,28 +23,56 @@ struct simclock_run {
 void simclock_tell(enum simclock_request_kind kind, u64 time, const void* payload, size_t size);
 // The answer lasts until the next call.
 const struct simclock_answer* simclock_ask(enum simclock_request_kind kind, u64 time, const void* payload, size_t size);
+// Null if the worker has offered no more.
+const struct simclock_arrival* simclock_next_arrival(void);
+const struct simclock_arrival* simclock_take_arrival(void);
 
 void __noreturn simclock_exit(void);
 // The worker will be asked before the clock next moves.
 void simclock_end_grant(void);
-// Whether it is so long, in real time, since `reported_at` that the worker has to hear something. It then moves that
-// on.
-bool simclock_is_report_due(s64* reported_at);
+// Whether it is so long, in real time, since it last said so that the worker has to hear something.
+bool simclock_is_report_due(void);
 void simclock_wait_for_orders(void);
 void simclock_take_overdue_interrupts(void);
 void simclock_set_writeback(u64 now, u64 delay);
+// Returns whether that is a change.
+bool simclock_set_drift(u64 now, const struct simclock_drift* wanted);
+void simclock_tell_unchanged_pages(void);
 void simclock_retime_disk(u64 now);
 void __noreturn simclock_lose_power(void);
 long simclock_take_corruption(void __user* into);
 long simclock_find_data(struct simclock_data __user* order);
 long simclock_flip_bit(const struct simclock_flip __user* from);
 int simclock_read_file(int handle, unsigned long long* offset, char* into, int length);
-void simclock_nic_receive(const struct simclock_answer* packet);
+// Gives a page of the file with that handle its bytes. False if they have to be copied.
+bool simclock_borrow(struct folio* page, int handle);
+// Its number among the pages of the worker's shared files. 0 unless it is borrowed.
+unsigned long simclock_shared_page_of(const struct page* page);
+// Before the worker reads those bytes by their physical address.
+void simclock_fill_frames(struct page* first, size_t offset, size_t bytes);
+// Unlike page_address(), it leaves a borrowed page so. It holds only until the clock moves.
+const void* simclock_bytes_of(const struct page* page);
+void simclock_nic_receive(const struct simclock_arrival* packet, u64 at);
 bool simclock_nic_is_full(void);
-void simclock_nic_expect_room(u64 at);
+void simclock_nic_expect_room(unsigned int card, u64 at);
+extern unsigned int simclock_mtu;
+bool simclock_is_in_train(u8 protocol, size_t size);
+// `plain` is the price of sending one, or of receiving it. The packets after it may then have another.
+u64 simclock_price_packet(u64 plain, u8 protocol, size_t size);
 // Notes how the guest stands, in simclock_usage.
 void simclock_begin_move(void);
 
+// Runs the current thread until it has a reason of its own to stop, and lets the time pass that this takes.
+struct simclock_stop simclock_compute(struct uml_pt_regs* registers);
+// Whether the thread stands at an entry of the vsyscall page, whose call has then been made.
+bool simclock_emulate_vsyscall(struct uml_pt_regs* registers);
+// These are for the current process.
+void simclock_empty_directory(void);
+// For the kernel's fault there. False unless it was a store to the directory, which can now be repeated.
+bool simclock_open_directory_at(unsigned long address);
+void simclock_forget_outdated_code(void);
+void simclock_forget_code(struct mm_struct* mm, unsigned long start, unsigned long size);
+struct page* simclock_runnable_page_at(unsigned long address);
 // 0 if the instruction there cannot be fetched.
 unsigned long simclock_translation_of(unsigned long address, bool is_stale, bool is_observed);
 // Whether the instruction there has to run as a translation, or it would tell of the host's CPU.
@@ -63,9 +88,8 @@ void simclock_keep_core_awake(void);
 void simclock_charge_run(const struct simclock_run* run);
 // Asks for the current thread's first allowance, unless it has one.
 void simclock_begin_pricing(void);
-// The host's debug registers hold the current thread's between these two. False if it has none.
+// Gives the host the current thread's debug registers. False if it has none.
 bool simclock_arm_watchpoints(void);
-void simclock_disarm_watchpoints(void);
 // Each of these has a bit for each debug register: those that the host's last debug trap was for, and those that are
 // the current thread's breakpoints on that instruction.
 unsigned long simclock_watchpoints_met(void);
@@ -77,8 +101,8 @@ void simclock_set_debug_status(unsigned long met);
 // Makes the process's translations stop at the current thread's breakpoints, and at no others.
 void simclock_follow_breakpoints(void);
 
-long syscall(long number, ...);  // The host's C library.
-
+static struct simclock_link* const simclock_link = (void*)SIMCLOCK_LINK_AT;
+static struct simclock_variables* const simclock_variables = (void*)SIMCLOCK_LINK_AT;
 static struct simclock_translations* const simclock_translations = (void*)SIMCLOCK_TRANSLATIONS_AT;
 extern unsigned long simclock_interventions;  // Orders and pauses so far.
 extern u64 simclock_system_calls;
@@ -89,8 +113,10 @@ extern bool simclock_counts_programs;
 
 struct simclock_disk {
   unsigned int number;
-  u64 first_sector;  // In the host's file.
+  u64 first_sector;  // In the row of all of them.
   bool is_raw;
+  bool is_stacked;  // It is none of the board's, but a loop or mapped device, or a remote one.
+  struct block_device* device;
   struct super_block* file_system;  // Once init has mounted it.
 };
 extern struct simclock_disk simclock_disks[SIMCLOCK_MAX_DISKS];

@@ -1,6 +1,5 @@
 // SPDX-License-Identifier: GPL-2.0
 // The clock moves only as far as the worker allows.
-#include <asm/unistd.h>
 #include <linux/kfifo.h>
 #include <linux/pid_namespace.h>
 #include <linux/sched/clock.h>
@@ -79,26 +78,39 @@ void simclock_take_overdue_interrupts(void) {
 void simclock_end_grant(void) { free_until = 0; }
 
 // A short grant can take minutes of real time, and a silent VM is called stuck. No guest can tell where grants end.
-bool simclock_is_report_due(s64* reported_at) {
+bool simclock_is_report_due(void) {
+  enum { CALLS_FOR_A_LOOK = 64 };
+  static s64 reported_at __simclock_host;
+  static unsigned int calls __simclock_host;
   struct timespec64 now;
 
-  syscall(__NR_clock_gettime, CLOCK_MONOTONIC_COARSE, &now);
-  if (timespec64_to_ns(&now) - *reported_at < LONGEST_REAL_SILENCE_NS) {
+  if (++calls % CALLS_FOR_A_LOOK != 0) {
     return false;
   }
-  *reported_at = timespec64_to_ns(&now);
+  host_call(clock_gettime, CLOCK_MONOTONIC_COARSE, (long)&now);
+  if (timespec64_to_ns(&now) - reported_at < LONGEST_REAL_SILENCE_NS) {
+    return false;
+  }
+  reported_at = timespec64_to_ns(&now);
   return true;
 }
 
-static u64 ask_to_advance(u64 target) {
-  static s64 reported_at;
+// Checkpoints are taken while it waits here.
+static noinline const struct simclock_answer* wait_for_grant(u64 target) {
   const struct simclock_answer* answer;
+
+  __builtin_setjmp(simclock_resumption);
+  while ((answer = simclock_ask(SIMCLOCK_ADVANCE, target, NULL, 0))->reply.kind == SIMCLOCK_SAVE) {
+    simclock_tell_unchanged_pages();
+  }
+  barrier();  // With a tail call, this frame would be gone.
+  return answer;
+}
+
+static u64 ask_to_advance(u64 target) {
+  const struct simclock_answer* answer = wait_for_grant(target);
   u64 reached;
 
-  if (target < free_until && !simclock_is_report_due(&reported_at)) {
-    return target;
-  }
-  answer = simclock_ask(SIMCLOCK_ADVANCE, target, NULL, 0);
   if (answer->reply.kind == SIMCLOCK_POWER_LOST) {
     simclock_lose_power();
   }
@@ -106,8 +118,10 @@ static u64 ask_to_advance(u64 target) {
   simclock_prices = answer->reply.prices;
   simclock_counts_programs = answer->reply.counts_programs;
   simclock_set_writeback(answer->reply.time, answer->reply.writeback);
-  if (answer->reply.room_at != 0) {
-    simclock_nic_expect_room(answer->reply.room_at);
+  for (unsigned int card = 0; card < SIMCLOCK_MAX_CARDS; ++card) {
+    if (answer->reply.room_at[card] != 0) {
+      simclock_nic_expect_room(card, answer->reply.room_at[card]);
+    }
   }
   if (answer->reply.time > target) {
     was_paused = true;
@@ -119,7 +133,7 @@ static u64 ask_to_advance(u64 target) {
   }
   holds_programs = answer->reply.holds_programs;
   if (answer->reply.kind == SIMCLOCK_PACKET) {
-    simclock_nic_receive(answer);
+    simclock_nic_receive(simclock_take_arrival(), answer->reply.time);
   } else if (answer->reply.kind == SIMCLOCK_ORDER) {
     kfifo_in(&orders, (void* const*)answer->payload, 1);
     time_travel_add_event_rel(&order, answer->reply.time - time_travel_now());
@@ -127,17 +141,32 @@ static u64 ask_to_advance(u64 target) {
     time_travel_add_event_rel(&finish, answer->reply.time - time_travel_now());
   }
   reached = answer->reply.time;
-  if (answer->reply.has_disk_changed) {
+  if (simclock_set_drift(reached, &answer->reply.drift) || answer->reply.has_disk_changed) {
     simclock_retime_disk(reached);  // Its questions overwrite the answer.
   }
   return reached;
+}
+
+// It does just what the worker would have answered.
+static u64 advance(u64 target) {
+  const struct simclock_arrival* next = simclock_nic_is_full() ? NULL : simclock_next_arrival();
+  const bool meets_packet = next && next->due <= target;
+  const u64 end = meets_packet ? max(next->due, time_travel_now()) : target;
+
+  if (end >= free_until || simclock_is_report_due()) {
+    return ask_to_advance(target);
+  }
+  if (meets_packet) {
+    simclock_nic_receive(simclock_take_arrival(), end);
+  }
+  return end;
 }
 
 u64 simclock_advance(u64 target) {
   u64 reached;
 
   simclock_begin_move();
-  reached = ask_to_advance(target);
+  reached = advance(target);
   simclock_use_for(&simclock_usage, max(min(reached, target), time_travel_now()) - time_travel_now());
   return reached;
 }

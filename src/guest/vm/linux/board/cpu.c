@@ -1,12 +1,10 @@
 // SPDX-License-Identifier: GPL-2.0
 // What programs can learn from the CPU: what calls cost, the time stamp counter, its model, and random numbers.
-#include <asm/prctl.h>
 #include <asm/processor-flags.h>
 #include <asm/sigcontext.h>
 #include <asm/unistd.h>
 #include <linux/jiffies.h>
 #include <linux/mm_types.h>
-#include <linux/prctl.h>
 #include <linux/ptrace.h>
 #include <linux/sched/signal.h>
 #include <linux/siphash.h>
@@ -77,22 +75,17 @@ void simclock_charge_long_loop(void) {
 
 void simclock_spin(void) { time_travel_compute(TICK_NSEC, false); }
 
-// A host with that page has returned from the entry before it raises SIGSYS. One without it faults on the entry.
-int simclock_emulate_vsyscall(struct uml_pt_regs* registers, unsigned long entry) {
+bool simclock_emulate_vsyscall(struct uml_pt_regs* registers) {
   static const int calls[] = {__NR_gettimeofday, __NR_time, __NR_getcpu};
-  const unsigned long index = (entry - VSYSCALL_PAGE) / VSYSCALL_SPACING;
+  const unsigned long index = (UPT_IP(registers) - VSYSCALL_PAGE) / VSYSCALL_SPACING;
   unsigned long caller;
 
-  if (index >= ARRAY_SIZE(calls) || entry % VSYSCALL_SPACING != 0) {
+  if (index >= ARRAY_SIZE(calls) || UPT_IP(registers) % VSYSCALL_SPACING != 0 ||
+      copy_from_user(&caller, (void __user*)UPT_SP(registers), sizeof(caller))) {
     return false;
   }
-  if (UPT_IP(registers) == entry) {
-    if (copy_from_user(&caller, (void __user*)UPT_SP(registers), sizeof(caller))) {
-      return false;
-    }
-    UPT_IP(registers) = caller;
-    UPT_SP(registers) += sizeof(caller);
-  }
+  UPT_IP(registers) = caller;
+  UPT_SP(registers) += sizeof(caller);
   PT_SYSCALL_NR(registers->gp) = calls[index];
   // There is no instruction to go back over.
   do {
@@ -106,8 +99,8 @@ int simclock_emulate_vsyscall(struct uml_pt_regs* registers, unsigned long entry
 
 static void read_time_stamp(struct uml_pt_regs* registers) {
   time_travel_ndelay(TIME_STAMP_NS);
-  UPT_AX(registers) = lower_32_bits(time_travel_now());
-  UPT_DX(registers) = upper_32_bits(time_travel_now());
+  UPT_AX(registers) = lower_32_bits(simclock_reading_at(time_travel_now()));
+  UPT_DX(registers) = upper_32_bits(simclock_reading_at(time_travel_now()));
 }
 
 static void read_model(struct uml_pt_regs* registers) {
@@ -156,7 +149,7 @@ static bool return_from_interrupt(struct uml_pt_regs* registers) {
     return false;
   }
   UPT_IP(registers) = frame.rip;
-  UPT_EFLAGS(registers) = frame.flags;  // The host keeps those that a program may not change.
+  UPT_EFLAGS(registers) = frame.flags;  // Those that a program may not change are put right as it goes on.
   UPT_SP(registers) = frame.rsp;
   return true;
 }
@@ -240,13 +233,3 @@ void simclock_raise_trap(struct uml_pt_regs* registers, int signal, int code) {
     force_sig_fault(signal, code, signal == SIGBUS ? NULL : (void __user*)UPT_IP(registers));
   }
 }
-
-// Programs inherit the traps. The kernel has them too, since a switch between unlike settings is slow on the host.
-static int __init trap_instructions(void) {
-  if (syscall(__NR_prctl, PR_SET_TSC, PR_TSC_SIGSEGV, 0, 0, 0) != 0) {
-    simclock_host_failed("trap rdtsc for a VM", 0);
-  }
-  syscall(__NR_arch_prctl, ARCH_SET_CPUID, 0);  // Not every host can.
-  return 0;
-}
-early_initcall(trap_instructions);

@@ -1,5 +1,5 @@
 // SPDX-License-Identifier: GPL-2.0
-// /dev/sda and any further disks: parts of a sparse file on the host. The worker says how long each request takes.
+// /dev/sda and any further disks: the worker keeps their sectors, and says how long each request takes.
 #include <linux/blkdev.h>
 #include <linux/hrtimer.h>
 #include <linux/init.h>
@@ -7,8 +7,6 @@
 #include <linux/sizes.h>
 #include <linux/slab.h>
 #include <linux/time-internal.h>
-#include <linux/xxhash.h>
-#include <os.h>
 
 #include "board.h"
 
@@ -19,8 +17,12 @@ __setup("disks=", take_disks);
 
 struct simclock_disk simclock_disks[SIMCLOCK_MAX_DISKS];
 
+static const struct block_device_operations operations;
+
 struct simclock_disk* simclock_disk_of(struct block_device* device) {
-  return device->bd_disk->private_data;
+  static struct simclock_disk of_the_guests_making = {.is_raw = true, .is_stacked = true};
+
+  return device->bd_disk->fops == &operations ? device->bd_disk->private_data : &of_the_guests_making;
 }
 
 // A writer, or a reader with more to submit, waits while the queue is longer than this, to leave room for others.
@@ -40,8 +42,9 @@ struct request_in_flight {
 
 static LIST_HEAD(in_flight);
 
+// By the clock that timers follow.
 static ktime_t time_of_answer(const struct request_in_flight* request) {
-  return max(request->flushed, request->transferred);
+  return simclock_reading_at(max(request->flushed, request->transferred));
 }
 
 static enum hrtimer_restart answer(struct hrtimer* timer) {
@@ -137,7 +140,7 @@ static void wait_for_room(const struct request_in_flight* request) {
     ktime_t time;
 
     set_current_state(TASK_UNINTERRUPTIBLE);
-    time = max_t(ktime_t, request->flushed, request->drained - LONGEST_QUEUE_NS);
+    time = simclock_reading_at(max_t(ktime_t, request->flushed, request->drained - LONGEST_QUEUE_NS));
     if (now >= time) {
       __set_current_state(TASK_RUNNING);
       return;
@@ -166,40 +169,31 @@ static struct request_in_flight* join_queue(struct bio* bio) {
   return request;
 }
 
-// The worker hears of what was read before it hears of anything that the guest makes of it.
-static void submit(struct bio* bio) {
-  static u64 sums[SIMCLOCK_MAX_PAYLOAD / sizeof(u64)];
-  const bool is_write = op_is_write(bio_op(bio));
-  const enum simclock_request_kind kind = is_write ? SIMCLOCK_DISK_WROTE : SIMCLOCK_DISK_READ;
-  struct request_in_flight* const request = join_queue(bio);
+static void move_sectors(struct bio* bio) {
+  static struct simclock_buffer buffers[BIO_MAX_VECS];
+  const enum simclock_request_kind kind = op_is_write(bio_op(bio)) ? SIMCLOCK_DISK_WRITE : SIMCLOCK_DISK_READ;
   const sector_t first_of_disk = simclock_disk_of(bio->bi_bdev)->first_sector;
-  sector_t first = first_of_disk + bio->bi_iter.bi_sector;
+  sector_t first = bio->bi_iter.bi_sector;
   size_t count = 0;
   struct bvec_iter position;
   struct bio_vec part;
 
-  if (bio->bi_status != BLK_STS_OK || makes_zeros(bio)) {
-    await_answer(request);
-    return;
-  }
-  bio_for_each_segment(part, bio, position) {
-    const u64 offset = (first_of_disk + position.bi_sector) << SECTOR_SHIFT;
-    const int moved = is_write ? os_pwrite_file(SIMCLOCK_DISK_FD, bvec_virt(&part), part.bv_len, offset)
-                               : os_pread_file(SIMCLOCK_DISK_FD, bvec_virt(&part), part.bv_len, offset);
-    if (moved != part.bv_len) {
-      simclock_ask(SIMCLOCK_DISK_FAILED, max(-moved, 0), NULL, 0);  // The worker ends, and this kernel with it.
-    }
-    for (size_t at = 0; at < part.bv_len; at += SECTOR_SIZE) {
-      if (count == ARRAY_SIZE(sums)) {
-        simclock_tell(kind, first, sums, sizeof(sums));
-        first += count;
-        count = 0;
-      }
-      sums[count++] = xxh64(bvec_virt(&part) + at, SECTOR_SIZE, 0);
+  bio_for_each_bvec(part, bio, position) {
+    simclock_fill_frames(part.bv_page, part.bv_offset, part.bv_len);
+    buffers[count++] = (struct simclock_buffer){page_to_phys(part.bv_page) + part.bv_offset, part.bv_len};
+    if (count == ARRAY_SIZE(buffers) || part.bv_len == position.bi_size) {
+      simclock_ask(kind, first_of_disk + first, buffers, count * sizeof(*buffers));
+      first = position.bi_sector + (part.bv_len >> SECTOR_SHIFT);
+      count = 0;
     }
   }
-  if (count > 0) {
-    simclock_tell(kind, first, sums, count * sizeof(u64));
+}
+
+static void submit(struct bio* bio) {
+  struct request_in_flight* const request = join_queue(bio);
+
+  if (bio->bi_status == BLK_STS_OK && !makes_zeros(bio)) {
+    move_sectors(bio);
   }
   await_answer(request);
 }
@@ -246,6 +240,7 @@ static int __init add_simulated_disk(unsigned int number, char* text) {
   disk->flags |= number > 0 ? GENHD_FL_NO_PART : 0;
   disk->fops = &operations;
   disk->private_data = own;
+  own->device = disk->part0;
   strscpy(disk->disk_name, name);
   set_capacity(disk, sectors);
   return add_disk(disk);

@@ -1,6 +1,5 @@
 // SPDX-License-Identifier: GPL-2.0
 // Tells the worker why the kernel ends. What the guest did is a result; what the host did must be run again.
-#include <asm/unistd.h>
 #include <linux/panic_notifier.h>
 #include <linux/reboot.h>
 #include <linux/string.h>
@@ -9,14 +8,14 @@
 
 void simclock_exit(void) {
   while (true) {
-    syscall(__NR_exit_group, 1);
+    host_call(exit_group, 1);
   }
 }
 
 static void __noreturn end(enum simclock_request_kind kind, int error, const char* before, const char* words) {
-  static char text[512];
+  static char text[512] __simclock_host;
 
-  simclock_tell(kind, error, text, scnprintf(text, sizeof(text), "%s%s", before, words));
+  simclock_ask(kind, error, text, scnprintf(text, sizeof(text), "%s%s", before, words));
   simclock_exit();
 }
 
@@ -24,8 +23,12 @@ void simclock_host_failed(const char* doing, int error) {
   end(SIMCLOCK_HOST_FAILED, error, "this host cannot ", doing);
 }
 
+// Another of its processes may be using the link.
 void simclock_host_interfered(void) {
-  end(SIMCLOCK_HOST_FAILED, 0, "", "one of a VM's processes was killed or signalled on this host");
+  static const char words[] = "one of a VM's processes was signalled on this host";
+
+  host_call(write, 2, (long)words, sizeof(words) - 1);
+  simclock_exit();
 }
 
 static int on_panic(struct notifier_block* self, unsigned long unused, void* message) {

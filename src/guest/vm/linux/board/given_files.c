@@ -128,11 +128,13 @@ static size_t cold_bytes(const struct file* file, int handle, pgoff_t first, u64
   return spend_warmth(handle, first, count) * PAGE_SIZE;
 }
 
-static void fill(struct folio* page, int handle) {
+static void fill(const struct file* file, struct folio* page, int handle) {
   unsigned long long offset = folio_pos(page);
 
   simclock_charge_reread(page);
-  folio_zero_segment(page, simclock_read_file(handle, &offset, folio_address(page), PAGE_SIZE), PAGE_SIZE);
+  if (!is_loading(file, handle, page->index + 1) || !simclock_borrow(page, handle)) {
+    folio_zero_segment(page, simclock_read_file(handle, &offset, folio_address(page), PAGE_SIZE), PAGE_SIZE);
+  }
 }
 
 int simclock_read_page(struct file* file, struct folio* page, int handle) {
@@ -140,7 +142,7 @@ int simclock_read_page(struct file* file, struct folio* page, int handle) {
   const int error = cold ? wait_for(ask_disk_for(handle, folio_pos(page), cold)) : 0;
 
   if (!error) {
-    fill(page, handle);
+    fill(file, page, handle);
   }
   folio_end_read(page, !error);
   return error;
@@ -170,7 +172,7 @@ void simclock_read_ahead(struct readahead_control* wanted, int handle) {
 
   if (!cold) {
     while ((page = readahead_folio(wanted))) {
-      fill(page, handle);
+      fill(wanted->file, page, handle);
       folio_end_read(page, true);
     }
     return;
@@ -180,7 +182,7 @@ void simclock_read_ahead(struct readahead_control* wanted, int handle) {
     return;  // Each page is then read when it is needed.
   }
   while ((page = readahead_folio(wanted))) {
-    fill(page, handle);
+    fill(wanted->file, page, handle);
     awaited->pages[awaited->count++] = page;
   }
   request = ask_disk_for(handle, folio_pos(awaited->pages[0]), cold);

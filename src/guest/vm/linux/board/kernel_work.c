@@ -3,12 +3,9 @@
 // The work of interrupts and of the kernel's threads keeps the core from all programs.
 #include <asm/unistd.h>
 #include <linux/elf.h>
-#include <linux/ip.h>
-#include <linux/ipv6.h>
 #include <linux/mm.h>
 #include <linux/pagemap.h>
 #include <linux/sched/signal.h>
-#include <linux/skbuff.h>
 
 #include "board.h"
 
@@ -75,7 +72,7 @@ void simclock_owe_for_call(const struct uml_pt_regs* call) {
     return;
   }
   if (known[number] == 0) {
-    known[number] = simclock_ask(SIMCLOCK_CALL, number, NULL, 0)->reply.price;
+    known[number] = simclock_ask(SIMCLOCK_CALL, number, NULL, 0)->reply.time;
   }
   simclock_owe(known[number]);
 }
@@ -97,23 +94,12 @@ void simclock_owe_for_fork(const struct task_struct* child) {
                    : simclock_prices.fork + get_mm_counter(child->mm, MM_ANONPAGES) * simclock_prices.page_forked);
 }
 
-void simclock_owe_for_looped(const struct sk_buff* packet) {
-  const size_t place =
-      packet->protocol == htons(ETH_P_IPV6) ? offsetof(struct ipv6hdr, nexthdr) : offsetof(struct iphdr, protocol);
-  u8 protocol = 0;
-
-  if (simclock_prices.cycle != 0) {
-    skb_copy_bits(packet, place, &protocol, sizeof(protocol));
-    simclock_owe(simclock_ask(SIMCLOCK_LOOPED, packet->len, &protocol, sizeof(protocol))->reply.price);
-  }
-}
-
 static bool is_program(struct address_space* file) {
   struct folio* first = filemap_get_folio(file, 0);
   bool is = false;
 
   if (!IS_ERR(first)) {
-    is = folio_test_uptodate(first) && memcmp(folio_address(first), ELFMAG, SELFMAG) == 0;
+    is = folio_test_uptodate(first) && memcmp(simclock_bytes_of(&first->page), ELFMAG, SELFMAG) == 0;
     folio_put(first);
   }
   return is;

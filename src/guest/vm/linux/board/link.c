@@ -1,50 +1,61 @@
 // SPDX-License-Identifier: GPL-2.0
-// The link to the worker.
+// The link to the worker. Requests that need no reply wait in it until one does.
 #include <net/ip.h>
-#include <os.h>
+#include <uapi/linux/futex.h>
 
 #include "board.h"
 
-static struct {
-  struct simclock_request request;
-  u8 payload[SIMCLOCK_MAX_PAYLOAD];
-} outgoing;
-static struct simclock_answer incoming;
+static void pass_turn(void) {
+  u32* turn = &simclock_link->turn;
+
+  smp_store_release(turn, SIMCLOCK_WORKERS_TURN);
+  host_call(futex, (long)turn, FUTEX_WAKE, 1);
+  while (smp_load_acquire(turn) == SIMCLOCK_WORKERS_TURN) {
+    host_call(futex, (long)turn, FUTEX_WAIT, SIMCLOCK_WORKERS_TURN);
+  }
+}
 
 void simclock_tell(enum simclock_request_kind kind, u64 time, const void* payload, size_t size) {
-  int result;
+  const size_t room = SIMCLOCK_ROOM_FOR((struct simclock_request){.size = size});
+  struct simclock_request* request;
 
-  outgoing.request = (struct simclock_request){.kind = kind,
-                                               .time = time,
-                                               .now = time_travel_now(),
-                                               .system_calls = simclock_system_calls,
-                                               .work = simclock_work,
-                                               .is_nic_full = simclock_nic_is_full(),
-                                               .usage = simclock_usage};
+  if (simclock_link->request_bytes + room > sizeof(simclock_link->requests)) {
+    pass_turn();
+  }
+  request = (void*)simclock_link->requests + simclock_link->request_bytes;
+  *request = (struct simclock_request){.kind = kind,
+                                       .size = size,
+                                       .time = time,
+                                       .now = time_travel_now(),
+                                       .system_calls = simclock_system_calls,
+                                       .work = simclock_work,
+                                       .is_nic_full = simclock_nic_is_full(),
+                                       .usage = simclock_usage};
   if (init_net.mib.tcp_statistics && init_net.mib.net_statistics) {
-    outgoing.request.tcp_retransmits = snmp_fold_field(init_net.mib.tcp_statistics, TCP_MIB_RETRANSSEGS);
-    outgoing.request.tcp_timeouts = snmp_fold_field(init_net.mib.net_statistics, LINUX_MIB_TCPTIMEOUTS);
+    request->tcp_retransmits = snmp_fold_field(init_net.mib.tcp_statistics, TCP_MIB_RETRANSSEGS);
+    request->tcp_timeouts = snmp_fold_field(init_net.mib.net_statistics, LINUX_MIB_TCPTIMEOUTS);
   }
-  memcpy(outgoing.payload, payload, size);
-  do {
-    result = os_write_file(SIMCLOCK_LINK_FD, &outgoing, sizeof(outgoing.request) + size);
-  } while (result == -EINTR);
-  if (result < 0) {
-    simclock_exit();
-  }
+  memcpy(request + 1, payload, size);
+  simclock_link->request_bytes += room;
 }
 
 const struct simclock_answer* simclock_ask(enum simclock_request_kind kind, u64 time, const void* payload,
                                            size_t size) {
-  int result;
-
   simclock_tell(kind, time, payload, size);
-  do {
-    result = os_read_file(SIMCLOCK_LINK_FD, &incoming, sizeof(incoming.reply) + sizeof(incoming.payload));
-  } while (result == -EINTR);
-  if (result < (int)sizeof(incoming.reply)) {
-    simclock_exit();
-  }
-  incoming.size = result - sizeof(incoming.reply);
-  return &incoming;
+  pass_turn();
+  return &simclock_link->answer;
+}
+
+const struct simclock_arrival* simclock_next_arrival(void) {
+  const u32 taken = simclock_link->arrival_bytes_taken;
+
+  return taken < simclock_link->arrival_bytes ? (void*)simclock_link->arrivals + taken : NULL;
+}
+
+const struct simclock_arrival* simclock_take_arrival(void) {
+  const struct simclock_arrival* arrival = simclock_next_arrival();
+
+  simclock_link->arrival_bytes_taken += SIMCLOCK_ROOM_FOR(*arrival);
+  ++simclock_link->arrivals_taken;
+  return arrival;
 }

@@ -1,5 +1,7 @@
 // SPDX-License-Identifier: GPL-2.0
-// eth0: it carries bare IPv4 packets, and stops its queue while the simulated uplink is full.
+// eth0 and any further cards. Each carries bare IPv4 packets, and stops its queue while its simulated uplink is full.
+// What arrives at any of them is taken in one order.
+#include <linux/hash.h>
 #include <linux/if_arp.h>
 #include <linux/moduleparam.h>
 #include <linux/netdevice.h>
@@ -9,38 +11,54 @@
 
 #include "board.h"
 
-static struct net_device* device;
+static struct card {
+  struct net_device* device;
+  struct time_travel_event room;
+} cards[SIMCLOCK_MAX_CARDS];
+static unsigned int card_count = 1;
+core_param(cards, card_count, uint, 0);
+
 static struct napi_struct poller;
 // They have no limit, so nothing is lost between the wire and the stack.
 static struct sk_buff_head arrivals;
 static struct sk_buff_head in_work;  // The stack gets each of these when its time comes.
 
-static unsigned int network_mtu = ETH_DATA_LEN;
-core_param(mtu, network_mtu, uint, 0);
+unsigned int simclock_mtu = ETH_DATA_LEN;
+core_param(mtu, simclock_mtu, uint, 0);
 
 static void on_packet_due(struct time_travel_event* event) { napi_schedule(&poller); }
-static void on_room(struct time_travel_event* event) { netif_wake_queue(device); }
+static void on_room(struct time_travel_event* event) {
+  netif_wake_queue(container_of(event, struct card, room)->device);
+}
 
 static struct time_travel_event arrival = {.fn = on_packet_due};
 static struct time_travel_event end_of_work = {.fn = on_packet_due};
-static struct time_travel_event room = {.fn = on_room};
-
-// A packet for which no memory was free. The worker keeps those behind it.
-static struct simclock_answer held;
-
-bool simclock_nic_is_full(void) { return held.size != 0; }
 
 struct notes {
   u64 price;
   u64 acts_at;
+  u32 card;
   bool is_in_train;
   bool is_in_own_network;
 };
 
+// A packet for which no memory was free. The worker keeps those behind it.
+static struct {
+  struct notes notes;
+  size_t size;
+  u8 bytes[SIMCLOCK_MAX_PAYLOAD];
+} held;
+
+bool simclock_nic_is_full(void) { return held.size != 0; }
+
+static u8 protocol_of(const u8* packet, size_t size) {
+  return size < sizeof(struct iphdr) ? 0 : ((const struct iphdr*)packet)->protocol;
+}
+
 static struct notes* notes_of(struct sk_buff* buffer) { return (struct notes*)buffer->cb; }
 
 // As in real drivers, the rest of a jumbo frame lies in single pages, which are found however fragmented memory is.
-static struct sk_buff* copy_to_buffer(const u8* bytes, size_t size, gfp_t how) {
+static struct sk_buff* copy_to_buffer(struct net_device* device, const u8* bytes, size_t size, gfp_t how) {
   const size_t head = min_t(size_t, size, ETH_DATA_LEN);
   struct sk_buff* buffer = __netdev_alloc_skb(device, head, how);
 
@@ -62,14 +80,13 @@ static struct sk_buff* copy_to_buffer(const u8* bytes, size_t size, gfp_t how) {
   return buffer;
 }
 
-static bool queue_arrival(const struct simclock_answer* packet, gfp_t how) {
-  struct sk_buff* buffer = copy_to_buffer(packet->payload, packet->size, how | __GFP_NOWARN);
+static bool queue_arrival(const u8* bytes, size_t size, const struct notes* notes, gfp_t how) {
+  struct sk_buff* buffer = copy_to_buffer(cards[notes->card].device, bytes, size, how | __GFP_NOWARN);
 
   if (!buffer) {
     return false;
   }
-  *notes_of(buffer) = (struct notes){
-      .price = packet->reply.price, .acts_at = packet->reply.acts_at, .is_in_train = packet->reply.is_in_train};
+  *notes_of(buffer) = *notes;
   skb_reset_mac_header(buffer);
   buffer->protocol = htons(ETH_P_IP);
   skb_queue_tail(&arrivals, buffer);
@@ -77,7 +94,7 @@ static bool queue_arrival(const struct simclock_answer* packet, gfp_t how) {
 }
 
 static void find_memory(struct work_struct* work) {
-  queue_arrival(&held, GFP_KERNEL | __GFP_NOFAIL);
+  queue_arrival(held.bytes, held.size, &held.notes, GFP_KERNEL | __GFP_NOFAIL);
   held.size = 0;
   simclock_end_grant();
   time_travel_add_event_rel(&arrival, 0);
@@ -89,11 +106,19 @@ static void on_shortage(struct time_travel_event* event) { queue_work(system_hig
 
 static struct time_travel_event shortage = {.fn = on_shortage};
 
-void simclock_nic_receive(const struct simclock_answer* packet) {
-  if (!queue_arrival(packet, GFP_ATOMIC)) {
-    held = *packet;
+void simclock_nic_receive(const struct simclock_arrival* packet, u64 at) {
+  const u8* bytes = (const u8*)(packet + 1);
+  const u8 protocol = protocol_of(bytes, packet->size);
+  struct notes notes = {
+      .acts_at = packet->acts_at, .card = packet->card, .is_in_train = simclock_is_in_train(protocol, packet->size)};
+
+  notes.price = simclock_price_packet(simclock_prices.packet_received, protocol, packet->size);
+  if (!queue_arrival(bytes, packet->size, &notes, GFP_ATOMIC)) {
+    held.notes = notes;
+    held.size = packet->size;
+    memcpy(held.bytes, bytes, packet->size);
   }
-  time_travel_add_event_rel(simclock_nic_is_full() ? &shortage : &arrival, packet->reply.time - time_travel_now());
+  time_travel_add_event_rel(simclock_nic_is_full() ? &shortage : &arrival, at - time_travel_now());
 }
 
 // Time cannot pass inside an interrupt. So the core is charged first, and the stack gets the packet once that is over.
@@ -103,8 +128,8 @@ static void begin_work_on_arrivals(void) {
   while ((buffer = skb_dequeue(&arrivals))) {
     struct notes* notes = notes_of(buffer);
 
-    device->stats.rx_packets++;
-    device->stats.rx_bytes += buffer->len;
+    buffer->dev->stats.rx_packets++;
+    buffer->dev->stats.rx_bytes += buffer->len;
     __net_timestamp(buffer);
     if (!notes->is_in_train) {
       simclock_owe(notes->price);
@@ -154,29 +179,76 @@ static void report_undeliverable(struct work_struct* work) {
 
 static DECLARE_WORK(report, report_undeliverable);
 
-void simclock_nic_expect_room(u64 at) {
-  time_travel_del_event(&room);
-  time_travel_add_event_rel(&room, at - time_travel_now());
+void simclock_nic_expect_room(unsigned int card, u64 at) {
+  time_travel_del_event(&cards[card].room);
+  time_travel_add_event_rel(&cards[card].room, at - time_travel_now());
 }
 
-static netdev_tx_t transmit(struct sk_buff* buffer, struct net_device* unused) {
-  const u64 now = time_travel_now();
-  const struct simclock_reply* reply = &simclock_ask(SIMCLOCK_SEND, now, buffer->data, buffer->len)->reply;
-  const u64 room_at = reply->time, outcome = reply->kind;
+// When the uplink will have room for another, once it has taken this packet. 0 if only the worker can tell.
+static u64 add_to_uplink(size_t size) {
+  struct simclock_uplink* uplink = &simclock_link->uplink;
+  u64 room_at = time_travel_now();
+  s64 spare;
 
-  simclock_owe(reply->price);
-  if (room_at > now) {
-    netif_stop_queue(device);
-    simclock_nic_expect_room(room_at);
+  for (; uplink->passed < uplink->count && uplink->starts[uplink->passed].at <= room_at; ++uplink->passed) {
+    uplink->spare_room += uplink->starts[uplink->passed].room;
   }
+  spare = uplink->spare_room -= uplink->is_in_packets ? 1 : size;
+  for (u32 next = uplink->passed; spare < 0 && next < uplink->count; ++next) {
+    spare += uplink->starts[next].room;
+    room_at = uplink->starts[next].at;
+  }
+  return spare < 0 ? 0 : room_at;
+}
+
+// 0 unless the packet is plainly one that the uplink takes.
+static __be32 destination_of(const struct sk_buff* buffer) {
+  const struct iphdr* header = (const void*)buffer->data;
+  const bool is_plain = buffer->len >= sizeof(*header) && header->version == IPVERSION &&
+                        header->ihl * sizeof(u32) == sizeof(*header) && ntohs(header->tot_len) == buffer->len;
+
+  return is_plain ? header->daddr : 0;
+}
+
+// Returns the worker's kind of reply, though most of eth0's packets need none.
+static u64 hand_over(unsigned int card, const struct sk_buff* buffer) {
+  static __be32 known_hosts[1024][2] __simclock_host;  // By their hash, with the later one first.
+  const __be32 to = card == 0 ? destination_of(buffer) : 0;
+  __be32* hosts = known_hosts[hash_32(ntohl(to), ilog2(ARRAY_SIZE(known_hosts)))];
+  const bool is_known = to != 0 && (hosts[0] == to || hosts[1] == to);
+  u64 room_at = is_known ? add_to_uplink(buffer->len) : 0, outcome = SIMCLOCK_KNOWN_HOST;
+
+  if (room_at != 0) {
+    simclock_tell(SIMCLOCK_SENT, room_at, buffer->data, buffer->len);
+  } else {
+    const struct simclock_reply* reply = &simclock_ask(SIMCLOCK_SEND, card, buffer->data, buffer->len)->reply;
+
+    room_at = reply->time;
+    outcome = reply->kind;
+  }
+  if (outcome == SIMCLOCK_KNOWN_HOST && to != 0 && !is_known) {
+    hosts[1] = hosts[0];
+    hosts[0] = to;
+  }
+  if (room_at > time_travel_now()) {
+    netif_stop_queue(cards[card].device);
+    simclock_nic_expect_room(card, room_at);
+  }
+  return outcome;
+}
+
+static netdev_tx_t transmit(struct sk_buff* buffer, struct net_device* device) {
+  const u64 outcome = hand_over(device->dev_port, buffer);
+
+  simclock_owe(simclock_price_packet(simclock_prices.packet_sent, protocol_of(buffer->data, buffer->len), buffer->len));
   device->stats.tx_packets++;
   device->stats.tx_bytes += buffer->len;
-  if (outcome == SIMCLOCK_GO) {
-    dev_consume_skb_any(buffer);
-  } else {
+  if (outcome == SIMCLOCK_NO_HOST || outcome == SIMCLOCK_NO_NETWORK) {
     notes_of(buffer)->is_in_own_network = outcome == SIMCLOCK_NO_HOST;
     skb_queue_tail(&undeliverable, buffer);
     queue_work(system_highpri_wq, &report);
+  } else {
+    dev_consume_skb_any(buffer);
   }
   return NETDEV_TX_OK;
 }
@@ -187,22 +259,39 @@ static void describe(struct net_device* blank) {
   blank->netdev_ops = &operations;
   blank->type = ARPHRD_NONE;
   blank->flags = IFF_NOARP | IFF_BROADCAST;
-  blank->mtu = blank->max_mtu = network_mtu;
+  blank->mtu = blank->max_mtu = simclock_mtu;
   blank->min_mtu = ETH_MIN_MTU;
   blank->tx_queue_len = 1000;
   netif_keep_dst(blank);
 }
 
-static int __init add_nic(void) {
-  device = alloc_netdev(0, "eth0", NET_NAME_PREDICTABLE, describe);
+static int __init add_card(unsigned int number) {
+  char name[IFNAMSIZ];
+  struct net_device* device;
+
+  snprintf(name, sizeof(name), "eth%u", number);
+  device = alloc_netdev(0, name, NET_NAME_PREDICTABLE, describe);
   if (!device) {
     return -ENOMEM;
   }
+  device->dev_port = number;
+  cards[number] = (struct card){device, {.fn = on_room}};
+  if (number == 0) {
+    netif_napi_add(device, &poller, poll_arrivals);
+    napi_enable(&poller);
+  }
+  return register_netdev(device);
+}
+
+static int __init add_cards(void) {
+  int error = 0;
+
   skb_queue_head_init(&arrivals);
   skb_queue_head_init(&in_work);
   skb_queue_head_init(&undeliverable);
-  netif_napi_add(device, &poller, poll_arrivals);
-  napi_enable(&poller);
-  return register_netdev(device);
+  for (unsigned int number = 0; number < card_count && error == 0; ++number) {
+    error = add_card(number);
+  }
+  return error;
 }
-device_initcall(add_nic);
+device_initcall(add_cards);

@@ -1,24 +1,15 @@
 // SPDX-License-Identifier: GPL-2.0
-// A debugger's hardware watchpoints are the host's own. Threads share a host process, so it has them only for a run.
-// A translation has no address of the program's, so it stops at a hardware breakpoint by itself.
-#include <asm/unistd.h>
+// A debugger's hardware watchpoints are the host's own. Threads share a host process, which has those of the last to
+// run. A translation has no address of the program's, so it stops at a hardware breakpoint by itself.
 #include <linux/errno.h>
 #include <linux/mm_types.h>
 #include <linux/ptrace.h>
 #include <linux/sched.h>
 
-#include <asm/user.h>
-
 #include "board.h"
 
 enum { ADDRESSES = SIMCLOCK_DEBUG_ADDRESSES, STATUS = 6, CONTROL = 7, ENABLING_BITS = 0xff };
 enum { EXECUTION = 0, PORT = 2 };
-
-static unsigned long place_of(int number) { return offsetof(struct user, u_debugreg[number]); }
-
-static void set_on_host(int number, unsigned long value) {
-  simclock_check_tracing(syscall(__NR_ptrace, PTRACE_POKEUSR, current->mm->context.id.pid, place_of(number), value));
-}
 
 static bool is_enabled(const unsigned long* registers, int number) { return (registers[CONTROL] >> (2 * number)) & 3; }
 
@@ -54,42 +45,29 @@ int simclock_set_debug_register(struct task_struct* task, int number, unsigned l
 }
 
 bool simclock_arm_watchpoints(void) {
+  static unsigned long on_host[CONTROL + 1] __simclock_private;
   const unsigned long* registers = current->thread.arch.debugregs;
-  unsigned long control = registers[CONTROL];
+  unsigned long wanted[CONTROL + 1] = {};
 
-  if (!(registers[CONTROL] & ENABLING_BITS)) {
+  if (!((registers[CONTROL] | on_host[CONTROL]) & ENABLING_BITS)) {
     return false;
   }
   for (int number = 0; number < ADDRESSES; ++number) {
-    set_on_host(number, registers[number]);
-    // The host checks the conditions of those that are off too, since it has been given their addresses.
-    if (!is_enabled(registers, number)) {
-      control &= ~(0xfUL << (16 + 4 * number));
+    if (is_enabled(registers, number)) {
+      wanted[number] = registers[number];
+      wanted[CONTROL] |= registers[CONTROL] & (3UL << (2 * number) | 0xfUL << (16 + 4 * number));
     }
   }
-  set_on_host(STATUS, registers[STATUS]);
-  set_on_host(CONTROL, control);
-  return true;
+  if (memcmp(on_host, wanted, sizeof(wanted)) != 0) {
+    memcpy(on_host, wanted, sizeof(wanted));
+    simclock_set_host_debug_registers(wanted);
+  }
+  return wanted[CONTROL] != 0;
 }
 
-void simclock_disarm_watchpoints(void) {
-  enum { ALL_ON_ONE_BYTE = 0x55 };
+unsigned long simclock_watchpoints_met(void) { return simclock_host_debug_status() & (BIT(ADDRESSES) - 1); }
 
-  // The host keeps the sizes of those that are off, and would refuse a next address that does not suit them.
-  set_on_host(CONTROL, ALL_ON_ONE_BYTE);
-  set_on_host(CONTROL, 0);
-}
-
-static unsigned long status_on_host(void) {
-  unsigned long status;
-
-  simclock_check_tracing(syscall(__NR_ptrace, PTRACE_PEEKUSR, current->mm->context.id.pid, place_of(STATUS), &status));
-  return status;
-}
-
-unsigned long simclock_watchpoints_met(void) { return status_on_host() & (BIT(ADDRESSES) - 1); }
-
-void simclock_take_debug_status(void) { current->thread.arch.debugregs[STATUS] = status_on_host(); }
+void simclock_take_debug_status(void) { current->thread.arch.debugregs[STATUS] = simclock_host_debug_status(); }
 
 void simclock_set_debug_status(unsigned long met) {
   const unsigned long always_set = 0xffff0ff0;

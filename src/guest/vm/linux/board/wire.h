@@ -1,33 +1,37 @@
 // SPDX-License-Identifier: GPL-2.0 OR MIT
 // What a VM's kernel and its worker say to each other. The kernel asks, and stands still until it has the reply.
-// Times are the VM's own CLOCK_MONOTONIC, in nanoseconds.
+// Times are in nanoseconds, and are what the VM's CLOCK_MONOTONIC would read without drift.
 #pragma once
 
 #include <linux/types.h>
 
 enum {
-  SIMCLOCK_LINK_FD = 3,  // A SOCK_SEQPACKET socket.
-  SIMCLOCK_DISK_FD = 4,
+  SIMCLOCK_LINK_FD = 3,  // A simclock_link.
+  SIMCLOCK_MEMORY_FD = 4,
   SIMCLOCK_TRANSLATIONS_FD = 5,
+  SIMCLOCK_SHARED_FILES_FD = 6,
   SIMCLOCK_ORDER_SIGNAL = 40,  // A real-time one, since those queue.
   SIMCLOCK_MAX_ORDERS = 64,    // That init has yet to obey. The worker keeps the rest.
   SIMCLOCK_MAX_DISKS = 32,
+  SIMCLOCK_MAX_CARDS = 4,
   SIMCLOCK_MAX_PAYLOAD = 32768,
 };
 
 enum simclock_request_kind {
-  SIMCLOCK_ADVANCE,  // May the clock move to `time`? The reply is GO, PACKET, ORDER, FINISH or POWER_LOST.
-  SIMCLOCK_SEND,     // The payload leaves at `time`. The reply's `time` is when the NIC has room for another.
+  SIMCLOCK_ADVANCE,  // May the clock move to `time`? The reply is GO, PACKET, ORDER, FINISH, POWER_LOST or SAVE.
+  SIMCLOCK_SEND,     // The payload leaves now by the card `time`. The reply's `time` is when that has room for another.
+  SIMCLOCK_SENT,     // The same with no reply, for a packet by eth0 to a known host. `time` is when it has room.
   SIMCLOCK_CPUID,    // The payload is eax, ebx, ecx and edx, and so is the reply's.
   SIMCLOCK_STDOUT,   // These five get no reply.
   SIMCLOCK_STDERR,
   SIMCLOCK_WRITER,        // The payload is the simclock_writer of the output that follows.
   SIMCLOCK_WRITER_ENDED,  // `time` is its pid. The payload is one byte, which is 1 if a signal has ended it.
   SIMCLOCK_CONTROL,       // From init.
+  SIMCLOCK_ASSERTION,  // A write to /dev/antithesis. `time` has the writer's family above its pid. There is no reply.
   // These two get no reply, and `time` is the pid of a process that init has started.
   SIMCLOCK_FAMILY_ENDED,  // It has ended, and so has all that descends from it.
   SIMCLOCK_SIGNAL_SPENT,  // The payload is one byte: a signal from init, as Services::on_signal_spent has it.
-  // A program is held up by pages that the host had dropped. It depends on real time, and gets no reply.
+  // A program is held up by pages that the host had dropped. It depends on real time. The reply is empty.
   SIMCLOCK_REMAPPING,
   SIMCLOCK_CLOCK_KEPT,  // A program has been refused a change to the clock. There is no reply.
   SIMCLOCK_IS_LISTED,   // The reply's `time` is 1 if the names of the guest whose number is `time` resolve just now.
@@ -39,10 +43,7 @@ enum simclock_request_kind {
   SIMCLOCK_PRICE,         // For the thread that `time` stands for: a simclock_spell, answered by a simclock_allowance.
   SIMCLOCK_THREAD_ENDED,  // That thread has. There is no reply.
   SIMCLOCK_STRING,        // It ran this simclock_string. The reply's `time` is the work beyond that of cached bytes.
-
-  // These are answered by a `price`.
-  SIMCLOCK_CALL,    // `time` is a system call's number.
-  SIMCLOCK_LOOPED,  // A packet of `time` bytes on the loopback. The payload is one byte, its protocol.
+  SIMCLOCK_CALL,          // The reply's `time` is the price of the system call whose number is `time`.
 
   // For these the payload is a path. The reply's `time` is a negated errno if it failed.
   SIMCLOCK_FILE_STATUS,  // The reply's payload is a simclock_file_status.
@@ -51,21 +52,24 @@ enum simclock_request_kind {
   SIMCLOCK_FILE_OPEN,    // The reply's `time` is a handle, which needs no closing.
   SIMCLOCK_FILE_READ,    // The payload is a 32-bit handle instead. The reply has the most that fits from offset `time`.
   SIMCLOCK_FILE_SPEND_WARMTH,  // The payload is a simclock_file_pages. It gives how many of them were named before.
+  SIMCLOCK_FILE_SHARE,  // For a handle's number: it fills the chunk with offset `time`, and gives the file's first.
 
   // For `time` bytes. The reply's `time` is when the disk answers, and its `free_until` when the queue will be empty.
-  // The payload of these three is a simclock_sectors. All the disks lie in one file, by which sectors are numbered.
+  // The payload of these three is a simclock_sectors. The sectors of all the disks are numbered in one row.
   SIMCLOCK_DISK_TRANSFER,
   SIMCLOCK_DISK_FLUSH,
   SIMCLOCK_DISK_RETIME,      // The reply's `time` stands for `time`, which one of those two gave before a change.
-  SIMCLOCK_DISK_FLIP,        // The file's bit number `time` has been flipped when the reply comes.
+  SIMCLOCK_DISK_FLIP,        // The disks' bit number `time` has been flipped when the reply comes.
   SIMCLOCK_DISK_ALLOCATED,   // The payload is a simclock_sectors. There is no reply.
   SIMCLOCK_DISK_FIND_DATA,   // From `time` to `free_until`, the reply has the first pages with data in those sectors.
   SIMCLOCK_NEXT_CORRUPTION,  // The reply's payload is for init.
 
-  // These get no reply. The payload is the XXH64 of each sector from number `time` on.
-  SIMCLOCK_DISK_WROTE,
+  // The payload lists the simclock_buffers of the sectors from number `time` on. They have moved when the reply comes.
+  SIMCLOCK_DISK_WRITE,
   SIMCLOCK_DISK_READ,
-  SIMCLOCK_DISK_FAILED,  // `time` is the host's errno, or 0 if it moved too few bytes.
+
+  // After SAVE. The payload lists simclock_buffers that are as at the last, in rising order. There is no reply.
+  SIMCLOCK_UNCHANGED,
 
   // After POWER_LOST, for each file in ext4's cache. These get no reply, and `time` is a sector's number in the file.
   SIMCLOCK_LAST_FILE,    // The payload is a simclock_last_file.
@@ -93,12 +97,20 @@ struct simclock_sectors {
   __u64 become_zeros;  // Of a write: the worker does that.
 };
 
+struct simclock_buffer {
+  __u64 address;  // In physical memory.
+  __u64 bytes;
+};
+
 struct simclock_last_file {
   __u32 inode, generation;
   __u64 size;
   __u64 disk;
   __u64 is_committed;  // The journal has its size, and all its extents.
 };
+
+// Where init puts what stands in for the library of Antithesis's SDKs.
+#define SIMCLOCK_SDK_LIBRARY "/dev/simclock/voidstar"
 
 // Init's ioctls on /dev/simclock/control.
 enum {
@@ -156,7 +168,8 @@ static inline void simclock_use_for(struct simclock_usage* usage, __u64 ns) {
 }
 
 struct simclock_request {
-  __u64 kind;
+  __u32 kind;
+  __u32 size;  // Of the payload.
   __u64 time;
   __u64 now;
   __u64 system_calls;
@@ -169,10 +182,12 @@ struct simclock_request {
 
 enum simclock_reply_kind {
   SIMCLOCK_GO,
-  SIMCLOCK_PACKET,  // The payload has arrived.
+  SIMCLOCK_PACKET,  // The first of the link's arrivals is due.
   SIMCLOCK_FINISH,  // The run is over: init gets SIGPWR.
   SIMCLOCK_ORDER,   // Init gets SIMCLOCK_ORDER_SIGNAL, with the payload's 64 bits as its value.
   SIMCLOCK_POWER_LOST,
+  SIMCLOCK_SAVE,        // A checkpoint is to be taken. The kernel tells what is UNCHANGED, and asks again.
+  SIMCLOCK_KNOWN_HOST,  // The uplink has taken the packet, as it will all others to that address.
   SIMCLOCK_NO_HOST,     // No guest has the address that a packet was sent to.
   SIMCLOCK_NO_NETWORK,  // Nor is it in the sender's network.
   SIMCLOCK_IO_ERROR,    // The disk's request fails.
@@ -181,27 +196,34 @@ enum simclock_reply_kind {
 // In picoseconds. While they are 0, programs pay only a flat price for each call.
 struct simclock_prices {
   __u64 cycle;
+  __u64 speed;  // Of programs' own code, in thousandths of the usual.
   __u64 clock_read;
   __u64 byte_copied;
   __u64 cold_byte_copied;
   __u64 warm_copy_bytes;  // A call's further bytes are cold.
   __u64 polled_file, wake_up, context_switch, core_wake, cache_refill, local_message, connection, file_page;
   __u64 page_touched, page_freed, page_forked, signal, thread, fork, exec, exit;
+  __u64 packet_sent, packet_received, packet_offloaded;
+  __u64 segments_in_a_train;             // A count.
   __u64 longest_flood, flood_for_a_gap;  // As in a process guest's scheduler. The second is a ratio.
+};
+
+// At `since` CLOCK_MONOTONIC has that reading, and from then on it gains so many parts in a billion.
+struct simclock_drift {
+  __u64 since, reading;
+  __s64 ppb;
 };
 
 struct simclock_reply {
   __u64 kind;
-  __u64 time;                     // Where the clock now stands. It is later than was asked only after a pause.
-  __u64 free_until;               // The clock may move to any earlier instant without asking.
-  __u64 holds_programs;           // Init has orders to obey first.
-  __u64 counts_programs;          // They run as translations, and not in place.
-  __u64 writeback;                // Everything is synced this long after the oldest unsynced write. 0 for never.
-  __u64 room_at;                  // If not 0, the full uplink has changed, and will have room at this instant instead.
-  __u64 has_disk_changed;         // Ask DISK_RETIME at once about each instant that the disk has given.
-  __u64 price;                    // In picoseconds, also of a packet that leaves or arrives.
-  __u64 acts_at;                  // The stack may not have the packet that arrives before this.
-  __u64 is_in_train;              // It does not wait for a core to wake, and is paid for afterwards.
-  __u64 has_seeks;                // So the rest of the request is not to wait for others' turns.
-  struct simclock_prices prices;  // From now on.
+  __u64 time;                         // Where the clock now stands. It is later than was asked only after a pause.
+  __u64 free_until;                   // The clock may move to any earlier instant without asking.
+  __u64 holds_programs;               // Init has orders to obey first.
+  __u64 counts_programs;              // They run as translations, and not in place.
+  __u64 writeback;                    // Everything is synced this long after the oldest unsynced write. 0 for never.
+  __u64 room_at[SIMCLOCK_MAX_CARDS];  // If not 0, that full uplink has changed, and will have room then instead.
+  __u64 has_disk_changed;             // Ask DISK_RETIME at once about each instant that the disk has given.
+  __u64 has_seeks;                    // So the rest of the request is not to wait for others' turns.
+  struct simclock_drift drift;        // From now on.
+  struct simclock_prices prices;      // From now on.
 };

@@ -1,8 +1,7 @@
 // SPDX-License-Identifier: GPL-2.0
 // The scenario's `disk.writeback`. Linux's own write-back only begins after 30 s, on timers that may be seconds late.
-// Changes to names and attributes need no help: ext4 commits them within 5 s.
+#include <linux/blkdev.h>
 #include <linux/sched/signal.h>
-#include <linux/syscalls.h>
 #include <linux/time-internal.h>
 #include <linux/workqueue.h>
 
@@ -11,7 +10,18 @@
 static u64 delay;
 static u64 oldest_write;  // 0 if a sync has begun since the last.
 
-static void sync_all(struct work_struct* work) { ksys_sync(); }
+// Not what the guest has mounted, since a store that is down would hold up the rest.
+static void sync_all(struct work_struct* work) {
+  simclock_note_sync_of_all();
+  for (const struct simclock_disk* disk = simclock_disks; disk < simclock_disks + SIMCLOCK_MAX_DISKS; ++disk) {
+    if (disk->file_system) {
+      guard(rwsem_read)(&disk->file_system->s_umount);
+      sync_filesystem(disk->file_system);
+    } else if (disk->device) {
+      sync_blockdev(disk->device);
+    }
+  }
+}
 
 static DECLARE_WORK(sync, sync_all);
 
@@ -33,8 +43,8 @@ void simclock_set_writeback(u64 now, u64 new_delay) {
   }
 }
 
-// The kernel's threads dirty pages only as they write others back.
-void simclock_note_dirty_page(void) {
+// The kernel's threads make changes only as they write others back.
+void simclock_note_change(void) {
   if (oldest_write == 0 && !(current->flags & PF_KTHREAD)) {
     oldest_write = time_travel_now();
     plan_sync(oldest_write);

@@ -1,0 +1,125 @@
+#include "cluster/coordinator/commands/leftovers.h"
+
+#include <fmt/format.h>
+
+#include "base/disk_reserve.h"
+#include "base/error.h"
+#include "base/parallel.h"
+#include "cluster/coordinator/commands/existing_run.h"
+#include "cluster/coordinator/driving/copy_survey.h"
+#include "cluster/coordinator/gathering/file_fetcher.h"
+#include "cluster/coordinator/reporting/account.h"
+#include "cluster/transport/wire.h"
+#include "records/store/folder_tree.h"
+
+namespace simclock::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+void require_at_rest(const Site& site, const std::vector<Contact>& contacts) {
+  const bool is_at_work = std::ranges::any_of(contacts, [](const Contact& each) { return each.facts.is_at_work; });
+  if (is_at_work || (site.ledger().custody.is_with_hosts() && !site.ledger().outcome)) {
+    throw InputError(fmt::format("run {} is going on; interrupt it first, with `simclock stop` if it is detached",
+                                 site.address_book().run));
+  }
+}
+
+// Returns a line for each host that may still have some of the run.
+std::string discard_on_hosts(const Site& site, std::vector<Contact> contacts) {
+  const AddressBook& hosts = site.address_book();
+  in_parallel(contacts.size(), contacts.size(), [&](size_t host, size_t) {
+    Contact& contact = contacts[host];
+    if (!contact.channel && !contact.facts.failure) {
+      return;
+    }
+    try {
+      const auto channel = hosts.call(host, FolderCall{.discards = true}, {});
+      contact.problem = hear<FolderAnswer>(*channel, {hosts.host_timeout}).refusal.value_or("");
+    } catch (const NetworkError& error) {
+      contact.problem = error.what();
+    }
+  });
+  std::string problems;
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    if (const HostAddress address = hosts.address_of(host); !address.host.empty() && !contacts[host].problem.empty()) {
+      problems += fmt::format("\n{} ({}): {}", host_name(host), address.text(), contacts[host].problem);
+    }
+  }
+  return problems;
+}
+
+}  // namespace
+
+records::FileSupply fetch_from_hosts_of(const fs::path& results, const Summary& summary, const fs::path& cluster_file) {
+  const std::string file = cluster_file_for({.results = results, .cluster_file = cluster_file}, summary);
+  if (file.empty()) {
+    Hosts hosts;
+    for (HostId host = 0; host < summary.hosts; ++host) {
+      hosts.insert(host);
+    }
+    return fetch_from({Key(""), summary.run, {}, {}, true}, results, hosts, nullptr);
+  }
+  Site site(file, results, 0, summary.run);
+  const std::vector<Contact> contacts = site.survey_run();
+  records::FileSupply supply = fetch_from(site.address_book(), results, answering_hosts(contacts), nullptr);
+  supply.copy = [copy = std::move(supply.copy), absent = list_problems(site.address_book(), contacts)](
+                    const records::WantedFile& wanted, const FileDescriptor& into) {
+    try {
+      copy(wanted, into);
+    } catch (const std::system_error&) {
+      throw;
+    } catch (const std::runtime_error& loss) {
+      throw std::runtime_error(absent.empty()
+                                   ? loss.what()
+                                   : fmt::format("{}, unless one that could not be used:\n{}", loss.what(), absent));
+    }
+  };
+  return supply;
+}
+
+void discard_run(const fs::path& results, Summary summary, const fs::path& cluster_file) {
+  ResultsFolder folder(results);
+  const bool has_folder = folder.summary().has_value();
+  if (has_folder) {
+    folder.lock();
+    summary = folder.summary().value_or(summary);
+  }
+  // First, so that the summary never claims a copy that is gone.
+  const auto note_it = [&] {
+    if (has_folder) {
+      summary.discarded = true;
+      summary.holds_state = summary.detached = false;
+      describe_lack_of_copies(summary);
+      folder.write(summary);
+    }
+  };
+  const std::string file = cluster_file_for({.results = results, .cluster_file = cluster_file}, summary);
+  if (file.empty()) {
+    // It may be for want of room that the user has come.
+    folder.release_reserve();
+    try {
+      note_it();
+    } catch (const std::system_error& error) {
+      is_lack_of_room(error) ? void() : throw;
+    }
+    records::remove_tree(folder.path() / "agents");
+    return note_it();
+  }
+  Site site(file, results, 0, summary.run);
+  std::vector<Contact> contacts = site.survey_run();
+  require_at_rest(site, contacts);
+  const auto has_some = [](const Contact& each) { return !each.facts.inventory.empty() || each.facts.failure; };
+  if (std::ranges::any_of(contacts, has_some)) {
+    note_it();
+  } else if (!summary.discarded && answering_hosts(contacts).size() == contacts.size()) {
+    throw InputError(fmt::format("no host in {} has anything of run {}", file, summary.run));
+  }
+  if (const std::string problems = discard_on_hosts(site, std::move(contacts)); !problems.empty()) {
+    throw std::runtime_error(fmt::format(
+        "run {} is gone from the hosts that answer. Discard it again once these do, with --cluster if one was added:{}",
+        summary.run, problems));
+  }
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,21 @@
+#pragma once
+
+// What `files` and `discard` do with all that a run has left on its hosts.
+
+#include <filesystem>
+#include <string>
+
+#include "cluster/results/documents.h"
+#include "records/store/file_unpacker.h"
+
+namespace simclock::cluster {
+
+// Of a run that has ended. `cluster_file` is empty for the one that the summary names. It writes nothing in `results`.
+records::FileSupply fetch_from_hosts_of(const std::filesystem::path& results, const Summary& summary,
+                                        const std::filesystem::path& cluster_file);
+
+// `results` may be without a summary, if a cluster file is given. Throws InputError if the run is going on, and
+// std::runtime_error, once it has removed all that it can, if some host may still have a part.
+void discard_run(const std::filesystem::path& results, Summary summary, const std::filesystem::path& cluster_file);
+
+}  // namespace simclock::cluster

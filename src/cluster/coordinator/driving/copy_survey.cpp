@@ -1,0 +1,122 @@
+#include "cluster/coordinator/driving/copy_survey.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/parallel.h"
+#include "cluster/coordinator/driving/site.h"
+#include "cluster/protocol/lineage.h"
+#include "cluster/transport/wire.h"
+
+namespace simclock::cluster {
+namespace {
+
+std::map<HostId, SoundCopies> ask(const AddressBook& address_book, const std::vector<HostId>& hosts,
+                                  const CopyCheck& request) {
+  std::mutex mutex;
+  std::map<HostId, SoundCopies> answers;
+  in_parallel(hosts.size(), hosts.size(), [&](size_t item, size_t) {
+    try {
+      auto answer = hear<SoundCopies>(*address_book.call(hosts[item], request, {}), {address_book.host_timeout});
+      const std::scoped_lock lock(mutex);
+      answers.emplace(hosts[item], std::move(answer));
+    } catch (const NetworkError&) {
+      // Like a host that never answered.
+    }
+  });
+  return answers;
+}
+
+}  // namespace
+
+Hosts answering_hosts(const std::vector<Contact>& contacts) {
+  Hosts hosts;
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    if (contacts[host].channel || contacts[host].facts.failure) {
+      hosts.insert(host);
+    }
+  }
+  return hosts;
+}
+
+std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup, const AddressBook& address_book,
+                                        const std::vector<Contact>& contacts) {
+  const Hosts members = ledger.members();
+  const Hosts hosts = answering_hosts(contacts);
+  if (members.size() < 2 || !std::ranges::includes(hosts, members)) {
+    return std::nullopt;
+  }
+  // By the logs themselves, which a run that goes on may merge again meanwhile.
+  const CopyCheck request{ledger.with_final_files(ledger.logs_on_hosts()), sent_apart(setup.bundle)};
+  const std::map<HostId, SoundCopies> answers = ask(address_book, {hosts.begin(), hosts.end()}, request);
+  if (!std::ranges::all_of(members, [&](HostId host) { return answers.contains(host); })) {
+    return std::nullopt;
+  }
+  CopySurvey survey;
+  const auto count = [&](const std::string& name, const std::string& shown_as) {
+    Hosts holders;
+    for (const auto& [host, sound] : answers) {
+      if (sound.names.contains(name)) {
+        holders.insert(host);
+      }
+    }
+    survey.count.add_file(holders, [&](HostId host) { return contacts[host].facts.capacity.machine; });
+    if (holders.size() < std::min<size_t>(members.size(), ledger.wanted_copies) && !survey.shortage) {
+      survey.shortage = holders.empty() ? fmt::format("no host still has a copy of {} that is whole", shown_as)
+                                        : fmt::format("only {} still {} a copy of {}", host_names(holders),
+                                                      holders.size() > 1 ? "have" : "has", shown_as);
+    }
+  };
+  for (const StoredFile& log : request.logs) {
+    count(log.name, log.name);
+  }
+  for (const auto& [id, source] : sources_of_sent_files(setup)) {
+    count(sent_file_name(id), source);
+  }
+  count(kSetupFile, "the run's setup");
+  return survey;
+}
+
+bool spread_proof(const Ledger& saved, const AddressBook& address_book, const std::vector<Contact>& contacts) {
+  const std::optional<Proof> proof = proof_in(saved);
+  if (!proof) {
+    return true;
+  }
+  std::map<HostId, Vote> votes = testimonies_of(contacts);
+  const auto give_proof = [&](const auto& needs_it) {
+    std::vector<HostId> hosts;
+    for (const auto& [host, vote] : votes) {
+      if (needs_it(vote, saved)) {
+        hosts.push_back(host);
+      }
+    }
+    in_parallel(hosts.size(), hosts.size(), [&](size_t item, size_t) {
+      Vote& vote = votes.at(hosts[item]);
+      try {
+        const auto channel = address_book.call(hosts[item], Inquiry{.proof = proof}, {});
+        const Facts facts = hear<Facts>(*channel, {address_book.host_timeout});
+        vote = facts.lost_ledger ? vote : facts.vote;
+      } catch (const NetworkError&) {
+        vote = {};  // The others may do.
+      }
+    });
+    return std::ranges::count_if(votes, [&](const auto& each) { return has_proof(each.second, saved); }) > 1;
+  };
+  return (give_proof(lacks_proof) && give_proof(may_forget_proof)) || saved.saved_until <= saved.announceable_until;
+}
+
+bool any_host_gives(const StoredFile& log, const AddressBook& address_book, const std::vector<Contact>& contacts) {
+  return std::ranges::any_of(answering_hosts(contacts), [&](HostId host) {
+    try {
+      // It checks all of the log before it sends the last byte.
+      return contacts[host].facts.inventory.contains(log.name) &&
+             RemoteFiles(address_book).read(host, {log.name, log.length - 1, 1, log.checksum}, [](ByteView) {}, {});
+    } catch (const NetworkError&) {
+      return false;
+    }
+  });
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cluster/coordinator/hosts/contact.h"
+#include "cluster/protocol/copy_count.h"
+
+// What hosts have of a run while no epoch is under way.
+namespace simclock::cluster {
+
+// One that cannot read its vote, or all of its folder, may still have the last copy of a log.
+Hosts answering_hosts(const std::vector<Contact>& contacts);
+
+struct CopySurvey {
+  CopyCount count;
+  std::optional<std::string> shortage;  // Names a file of which fewer than two have a sound copy.
+};
+
+// Has the hosts read all that the ledger's results rest on. Nothing is known unless all its members answer.
+std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup, const AddressBook& address_book,
+                                        const std::vector<Contact>& contacts);
+
+// Has each host that lacks it keep the proof that the ledger is saved, so that the claim outlasts the host that gave
+// it, and so that no host takes it back when it goes on alone.
+// Returns false if that claim still rests on a single host.
+bool spread_proof(const Ledger& saved, const AddressBook& address_book, const std::vector<Contact>& contacts);
+
+// Whether any of them can give the whole log, mended if need be.
+bool any_host_gives(const StoredFile& log, const AddressBook& address_book, const std::vector<Contact>& contacts);
+
+}  // namespace simclock::cluster

@@ -1,0 +1,273 @@
+#include "cluster/coordinator/gathering/file_fetcher.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/deferred_signals.h"
+#include "base/error.h"
+#include "base/on_exit.h"
+#include "base/parallel.h"
+#include "blocks/pack_file.h"
+#include "cluster/store/sent_store.h"
+#include "engine/files/catalog.h"
+
+namespace simclock::cluster {
+namespace {
+
+using engine::BlockRun;
+using Copy = HostFolders::Copy;
+
+constexpr uint32_t kBlocksInOneRead = 256;
+// So many are fetched in the order of the packs, and their sums then taken in the order of the file.
+constexpr uint64_t kBlocksInAPass = 1 << 18;
+constexpr size_t kMostOpenPacks = 64;
+constexpr size_t kCatalogsAtOnce = 16;
+
+class FileFetcher {
+ public:
+  FileFetcher(const AddressBook& address_book, const std::filesystem::path& results, const Hosts& hosts,
+              IfHostsAreSilent if_silent)
+      : folders_(address_book, results, hosts), if_silent_(if_silent) {}
+
+  std::optional<std::string> locate(const records::WantedFile& wanted) {
+    Session session(*this);
+    for (const Listed& listed : entries_of(wanted)) {
+      if (const auto runs = runs_of(session, listed)) {
+        std::string location = "runs";
+        std::ranges::for_each(*runs, [&](const BlockRun& run) { location += as_text(bytes_of(run)); });
+        return location;
+      }
+    }
+    return std::nullopt;
+  }
+
+  void copy(const records::WantedFile& wanted, const FileDescriptor& into) {
+    const ContentId& id = wanted.id;
+    Session session(*this);
+    const auto is_copied_by = [&](const Listed& listed) { return copy_listed(session, listed, into); };
+    const auto is_sent_from = [&](const Copy& source) { return copy_sent(session, source, id, into); };
+    if (std::ranges::none_of(entries_of(wanted), is_copied_by) &&
+        (wanted.number != 0 ||
+         std::ranges::none_of(folders_.copies_everywhere(sent_file_name(id), id.size), is_sent_from))) {
+      const Hosts silent = folders_.out_of_reach();
+      if (!silent.empty() && if_silent_ == IfHostsAreSilent::kFail) {
+        throw std::system_error(
+            EHOSTUNREACH, std::generic_category(),
+            fmt::format("the guests' files are saved, but `simclock resume` has yet to fetch them from {}",
+                        host_names(silent)));
+      }
+      throw std::runtime_error(
+          silent.empty() ? "no host has a sound copy"
+                         : fmt::format("no host that answers has a sound copy, and {} did not", host_names(silent)));
+    }
+  }
+
+ private:
+  struct Listed {
+    engine::CatalogEntry entry;
+    const std::vector<Copy>* catalog = nullptr;
+  };
+
+  using Room = std::array<uint8_t, kBlocksInOneRead * kSummedBytes>;
+  // Connections and memory, which a later call takes over.
+  struct Tools {
+    HostFolders::Reader reader;
+    // Not cleared, since a small file touches little of it.
+    std::unique_ptr<Room> room = std::make_unique_for_overwrite<Room>();
+    std::map<const Copy*, blocks::PackFile> packs;
+  };
+  class Session {
+   public:
+    explicit Session(FileFetcher& fetcher) : fetcher_(fetcher) {
+      const std::scoped_lock lock(fetcher_.mutex_);
+      std::list<Tools>& idle = fetcher_.idle_;
+      idle.empty() ? void(tools_.push_back({HostFolders::Reader(fetcher_.folders_)}))
+                   : tools_.splice(tools_.end(), idle, idle.begin());
+    }
+    Session(const Session&) = delete;
+    ~Session() {
+      const std::scoped_lock lock(fetcher_.mutex_);
+      fetcher_.idle_.splice(fetcher_.idle_.begin(), tools_);
+    }
+
+    Tools* operator->() { return &tools_.front(); }
+
+    // Returns whether `use` found one of them sound.
+    bool use_any(const std::vector<Copy>& copies,
+                 const std::function<void(const Copy&, const engine::ReadRange&)>& use) {
+      HostFolders::Reader& reader = tools_.front().reader;
+      return std::ranges::any_of(copies, [&](const Copy& copy) {
+        try {
+          use(copy, [&](uint64_t offset, MutableByteView bytes) { return reader.read(copy, offset, bytes); });
+          return true;
+        } catch (const std::runtime_error&) {
+          reader.forget_what_was_read();
+          return false;
+        }
+      });
+    }
+
+    // Returns the blocks' sums, or nothing if no copy is sound.
+    std::span<const blocks::Listed> read_blocks(const std::vector<Copy>& copies, uint32_t first,
+                                                MutableByteView bytes) {
+      std::map<const Copy*, blocks::PackFile>& packs = tools_.front().packs;
+      if (packs.size() > kMostOpenPacks) {
+        packs.clear();
+      }
+      std::span<const blocks::Listed> listed;
+      use_any(copies, [&](const Copy& copy, const engine::ReadRange& read) {
+        if (!packs.contains(&copy)) {
+          packs.try_emplace(&copy, copy.name, copy.length, [read](uint64_t offset, MutableByteView part) {
+            records::require(read(offset, part), "a pack is cut short");
+          });
+        }
+        packs.at(&copy).read(first, bytes);
+        listed = std::span(packs.at(&copy).table()).subspan(first, bytes.size() / kSummedBytes);
+      });
+      return listed;
+    }
+
+   private:
+    FileFetcher& fetcher_;
+    std::list<Tools> tools_;
+  };
+
+  static auto key_of(const Listed& listed) {
+    return std::tuple(listed.entry.guest, listed.entry.number, listed.entry.id);
+  }
+
+  // An abandoned epoch's catalog may have it too.
+  std::span<const Listed> entries_of(const records::WantedFile& wanted) {
+    std::call_once(has_read_catalogs_, &FileFetcher::read_catalogs, this);
+    const std::tuple key(wanted.number == 0 ? 0 : wanted.guest, wanted.number, wanted.id);
+    return {std::ranges::lower_bound(entries_, key, {}, key_of), std::ranges::upper_bound(entries_, key, {}, key_of)};
+  }
+
+  static std::optional<std::vector<BlockRun>> runs_of(Session& session, const Listed& listed) {
+    std::optional<std::vector<BlockRun>> runs;
+    session.use_any(*listed.catalog,
+                    [&](const Copy&, const engine::ReadRange& read) { runs = engine::read_runs(read, listed.entry); });
+    return runs;
+  }
+
+  void read_catalogs() {
+    for (const auto& [name, copy] : folders_.list()) {
+      if (const auto pack = engine::pack_at(name)) {
+        packs_[*pack].push_back(copy);
+      } else if (name.starts_with(engine::kCatalogPrefix)) {
+        catalogs_[copy.name].push_back(copy);
+      }
+    }
+    std::vector<const std::vector<Copy>*> catalogs;
+    std::ranges::transform(catalogs_, std::back_inserter(catalogs), [](const auto& each) { return &each.second; });
+    in_parallel(catalogs.size(), kCatalogsAtOnce, [&](size_t item, size_t) {
+      Session(*this).use_any(*catalogs[item], [&](const Copy& copy, const engine::ReadRange& read) {
+        const std::vector<engine::CatalogEntry> entries = engine::read_catalog(read, copy.length);
+        const std::scoped_lock lock(mutex_);
+        std::ranges::transform(entries, std::back_inserter(entries_), [&](const engine::CatalogEntry& entry) {
+          return Listed{entry, catalogs[item]};
+        });
+      });
+    });
+    std::ranges::sort(entries_, {}, key_of);
+  }
+
+  // The copy's zeros are holes.
+  static void empty_out(const FileDescriptor& file, uint64_t size) {
+    // Linux takes a cut to 0 for the replacing of a file, and then writes it out as soon as it is closed.
+    if (lseek(file.get(), 0, SEEK_END) != 0) {
+      check_call(ftruncate(file.get(), 0), "cannot empty a guest's file");
+    }
+    check_call(ftruncate(file.get(), static_cast<off_t>(size)), "cannot set the size of a guest's file");
+  }
+
+  static void write_within(const FileDescriptor& file, uint64_t size, uint64_t offset, ByteView bytes) {
+    DeferredSignals::throw_if_pending();
+    file.seek(offset);
+    file.write_all(bytes.first(std::min(bytes.size(), size - std::min(size, offset))));
+  }
+
+  bool copy_listed(Session& session, const Listed& listed, const FileDescriptor& into) {
+    const ContentId& id = listed.entry.id;
+    std::optional<std::vector<BlockRun>> runs = runs_of(session, listed);
+    if (!runs) {
+      return false;
+    }
+    empty_out(into, id.size);
+    ContentSummer summer;
+    for (std::span<BlockRun> rest = *runs; !rest.empty();) {
+      std::vector<std::pair<uint64_t, uint64_t>> sums;
+      for (const BlockRun& run : take_pass(rest)) {
+        const auto bytes = std::span(*session->room).first(run.count * kSummedBytes);
+        const auto copies = packs_.find(run.pack);
+        const auto slots = copies == packs_.end() ? std::span<const blocks::Listed>{}
+                                                  : session.read_blocks(copies->second, run.first_slot, bytes);
+        if (slots.empty()) {
+          return false;
+        }
+        for (uint64_t block = run.first_block; const blocks::Listed& slot : slots) {
+          sums.emplace_back(block++, uint64_t{slot.sum});
+        }
+        write_within(into, id.size, run.first_block * kSummedBytes, bytes);
+      }
+      std::ranges::sort(sums);
+      std::ranges::for_each(sums, [&](const auto& each) { summer.add_sum(each.first, each.second); });
+    }
+    return summer.finish(id.size) == id;
+  }
+
+  static std::vector<BlockRun> take_pass(std::span<BlockRun>& rest) {
+    std::vector<BlockRun> pass;
+    for (uint64_t blocks = 0; blocks < kBlocksInAPass && !rest.empty(); blocks += pass.back().count) {
+      BlockRun& run = rest.front();
+      const uint32_t count = std::min(run.count, kBlocksInOneRead);
+      pass.push_back({run.first_block, run.pack, run.first_slot, count});
+      run = {run.first_block + count, run.pack, run.first_slot + count, run.count - count};
+      rest = rest.subspan(run.count == 0 ? 1 : 0);
+    }
+    std::ranges::sort(pass, {}, [](const BlockRun& run) { return std::pair(run.pack, run.first_slot); });
+    return pass;
+  }
+
+  static bool copy_sent(Session& session, const Copy& source, const ContentId& id, const FileDescriptor& into) {
+    empty_out(into, id.size);
+    ContentSummer summer;
+    for (uint64_t offset = 0; offset < id.size; offset += session->room->size()) {
+      const auto bytes = std::span(*session->room).first(std::min(session->room->size(), id.size - offset));
+      if (!session->reader.read(source, offset, bytes)) {
+        return false;
+      }
+      if (!is_all_zeros(bytes)) {
+        summer.add(offset, bytes);
+        write_within(into, id.size, offset, bytes);
+      }
+    }
+    return summer.finish(id.size) == id;
+  }
+
+  HostFolders folders_;
+  IfHostsAreSilent if_silent_;
+  std::once_flag has_read_catalogs_;
+  std::map<engine::PackId, std::vector<Copy>> packs_;
+  std::map<std::string, std::vector<Copy>> catalogs_;
+  std::vector<Listed> entries_;  // By key_of.
+  std::mutex mutex_;
+  std::list<Tools> idle_;
+};
+
+}  // namespace
+
+records::FileSupply fetch_from(const AddressBook& address_book, const std::filesystem::path& results,
+                               const Hosts& hosts, const SentSources* sent, IfHostsAreSilent if_silent) {
+  const auto fetcher = std::make_shared<FileFetcher>(address_book, results, hosts, if_silent);
+  const auto copy = [fetcher, sent](const records::WantedFile& wanted, const FileDescriptor& into) {
+    wanted.number == 0 && sent != nullptr && sent->has(wanted.id) ? sent->copy(wanted.id, into)
+                                                                  : fetcher->copy(wanted, into);
+  };
+  return {copy, std::bind_front(&FileFetcher::locate, fetcher)};
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,133 @@
+#include "cluster/coordinator/hosts/host_folders.h"
+
+#include <fcntl.h>
+
+#include <mutex>
+
+#include "base/parallel.h"
+#include "cluster/agent/agent.h"
+#include "cluster/coordinator/hosts/local_agents.h"
+#include "cluster/store/file_store.h"
+#include "cluster/store/parity.h"
+#include "cluster/transport/wire.h"
+
+namespace simclock::cluster {
+namespace {
+
+constexpr int kFailuresToGiveUpAHost = 2;
+// Small files lie side by side, and each request costs a round trip.
+constexpr uint64_t kBytesReadAhead = 256 << 10;
+constexpr size_t kMostWindows = 8;
+
+}  // namespace
+
+HostFolders::HostFolders(AddressBook address_book, std::filesystem::path results, const Hosts& hosts)
+    : address_book_(std::move(address_book)), results_(std::move(results)) {
+  std::ranges::for_each(hosts, [this](HostId host) { failures_[host] = 0; });
+}
+
+std::filesystem::path HostFolders::local_folder(HostId host) const {
+  return run_folder(LocalAgents::data_folder(results_, host), address_book_.run);
+}
+
+bool HostFolders::try_host(HostId host, const std::function<void()>& call) const {
+  for (std::atomic<int>& failures = failures_.at(host); failures < kFailuresToGiveUpAHost;) {
+    try {
+      call();
+      failures = 0;
+      return true;
+    } catch (const NetworkError&) {
+      ++failures;
+    } catch (const std::system_error&) {
+      return false;  // A local host's disk.
+    }
+  }
+  return false;
+}
+
+Hosts HostFolders::out_of_reach() const {
+  Hosts hosts;
+  for (const auto& [host, failures] : failures_) {
+    if (failures >= kFailuresToGiveUpAHost) {
+      hosts.insert(host);
+    }
+  }
+  return hosts;
+}
+
+std::multimap<std::string, HostFolders::Copy> HostFolders::list() const {
+  std::vector<std::pair<HostId, Inventory>> answers;
+  for (const auto& [host, failures] : failures_) {
+    answers.push_back({host, {}});
+  }
+  in_parallel(answers.size(), address_book_.is_local ? 1 : answers.size(), [&](size_t item, size_t) {
+    const HostId host = answers[item].first;
+    try_host(host, [&] {
+      answers[item].second =
+          address_book_.is_local
+              ? FileStore(local_folder(host)).final_files()
+              : hear<FolderAnswer>(*address_book_.call(host, FolderCall{}, {}), {address_book_.host_timeout}).files;
+    });
+  });
+  std::multimap<std::string, Copy> copies;
+  for (const bool mends : {false, true}) {
+    for (const auto& [host, inventory] : mends || address_book_.is_local ? answers : decltype(answers){}) {
+      for (const auto& [name, length] : inventory) {
+        copies.emplace(std::filesystem::path(name).filename(), Copy{host, name, length, mends});
+      }
+    }
+  }
+  return copies;
+}
+
+std::vector<HostFolders::Copy> HostFolders::copies_everywhere(const std::string& name, uint64_t length) const {
+  std::vector<Copy> copies;
+  for (const auto& [host, failures] : failures_) {
+    copies.push_back({host, name, length});
+  }
+  return copies;
+}
+
+bool HostFolders::Reader::read_local(const Copy& copy, uint64_t offset, MutableByteView bytes) const {
+  const std::filesystem::path folder = folders_.local_folder(copy.host);
+  if (copy.mends) {
+    return read_mended(folder, copy.name, offset, bytes.size(),
+                       [to = bytes.data()](ByteView chunk) mutable { to = copy_bytes(chunk, to); });
+  }
+  const auto file = FileDescriptor::open(folder / copy.name, O_RDONLY);
+  file.seek(offset);
+  return file.read_fully(bytes) == bytes.size();
+}
+
+bool HostFolders::Reader::read_remote(const Copy& copy, uint64_t offset, MutableByteView bytes) {
+  const auto ask = [&](MutableByteView room) {
+    return remote_.read(copy.host, {copy.name, offset, room.size()},
+                        [to = room.data()](ByteView chunk) mutable { to = copy_bytes(chunk, to); }, {});
+  };
+  if (bytes.size() >= kBytesReadAhead) {
+    return ask(bytes);
+  }
+  const auto found = std::ranges::find_if(windows_, [&](const Window& each) {
+    return each.host == copy.host && each.name == copy.name && each.offset <= offset &&
+           offset + bytes.size() <= each.offset + each.bytes.size();
+  });
+  if (found != windows_.end()) {
+    windows_.splice(windows_.begin(), windows_, found);
+  } else if (Bytes ahead(std::min(kBytesReadAhead, copy.length - offset)); ask(ahead)) {
+    windows_.push_front({copy.host, copy.name, offset, std::move(ahead)});
+    windows_.resize(std::min(windows_.size(), kMostWindows));
+  } else {
+    return ask(bytes);
+  }
+  copy_bytes(ByteView(windows_.front().bytes).subspan(offset - windows_.front().offset, bytes.size()), bytes.data());
+  return true;
+}
+
+bool HostFolders::Reader::read(const Copy& copy, uint64_t offset, MutableByteView bytes) {
+  bool is_read = false;
+  return offset <= copy.length && bytes.size() <= copy.length - offset && folders_.try_host(copy.host, [&] {
+    is_read = folders_.address_book_.is_local ? read_local(copy, offset, bytes) : read_remote(copy, offset, bytes);
+  }) && is_read;
+}
+
+}  // namespace simclock::cluster

@@ -1,0 +1,1 @@
+simclock_library(replay LINKS simclock_cluster)
