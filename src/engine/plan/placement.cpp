@@ -340,7 +340,16 @@ class GuestPlacer {
     const std::vector<double> shares = fair_shares(selection.hosts, guests_bytes());
     std::vector<double> capacities(takers.size());
     std::ranges::transform(takers, capacities.begin(), [&](uint32_t at) { return shares[at]; });
+    const auto seat_on_takers = [&](const std::vector<Row>& parts) {
+      for (size_t part = 0; const size_t taker : match_to_capacities(parts, capacities)) {
+        std::ranges::for_each(parts[part++], [&](const Seat& seat) { seating[seat.rank] = takers[taker]; });
+      }
+    };
 
+    if (const std::vector<Row> workers = few_workers_in_one_memory(selection.hosts); !workers.empty()) {
+      seat_on_takers(share_out(workers, capacities));
+      return finish(selection, seating, scenario_.window, workers);
+    }
     if (const std::optional<Seating> seated = dealt_among(selection.hosts, takers, capacities, seating)) {
       return finish(selection, *seated, scenario_.window);
     }
@@ -351,9 +360,7 @@ class GuestPlacer {
         continue;
       }
       const std::vector<Row> parts = share_out(groups, capacities);
-      for (size_t part = 0; const size_t taker : match_to_capacities(parts, capacities)) {
-        std::ranges::for_each(parts[part++], [&](const Seat& seat) { seating[seat.rank] = takers[taker]; });
-      }
+      seat_on_takers(parts);
       const cost::Coupling coupling = coupling_of(parts);
       if (seating != best && waiting(selection, coupling, parts.size(), 0ns) < least_slowdown &&
           waiting(selection, coupling, parts.size(), scenario_.window) < to_beat) {
@@ -367,6 +374,23 @@ class GuestPlacer {
       }
     }
     return best.empty() ? std::nullopt : std::optional(finish(selection, best, scenario_.window));
+  }
+
+  // Hosts that share a memory gain no more from further workers than one host with all their cores, but each by itself
+  // would split its few racks among its own. So if one host would start on a few whole racks, they divide its workers.
+  [[nodiscard]] std::vector<Row> few_workers_in_one_memory(const std::vector<ChosenHost>& hosts) const {
+    if (hosts.size() < 2 || !share_a_memory(hosts.size()) || !request_.guest_load.empty() ||
+        free_seats_.size() < order_.guests.size()) {
+      return {};
+    }
+    cost::Crew all{.cores = 0};
+    for (const ChosenHost& host : hosts) {
+      all.cores += host.cores;
+      all.quiet_cores += host.quiet_cores;
+    }
+    const std::vector<Row> workers = few_tight_workers(free_seats_, all);
+    const bool is_kept = workers.size() >= hosts.size() && !(may_deal() && dealt(workers, free_seats_, all, true));
+    return is_kept ? workers : std::vector<Row>{};
   }
 
   // Hosts that share a memory are as near each other as the workers of one, so their guests may be dealt too.
@@ -423,7 +447,9 @@ class GuestPlacer {
     return coupling;
   }
 
-  [[nodiscard]] GuestPlacement finish(const HostSelection& selection, const Seating& seating, Duration window) const {
+  // Each host's guests are cut among workers here, unless `workers` gives all of them.
+  [[nodiscard]] GuestPlacement finish(const HostSelection& selection, const Seating& seating, Duration window,
+                                      const std::vector<Row>& workers = {}) const {
     const std::vector<ChosenHost>& hosts = selection.hosts;
     const auto rows = rows_of(seating, hosts.size());
     const size_t busy_hosts = std::ranges::count_if(rows, [](Row row) { return !row.empty(); });
@@ -435,8 +461,11 @@ class GuestPlacer {
     GuestPlacement placement{.host_round_trip = selection.round_trip, .shares_memory = share_a_memory(busy_hosts)};
     for (size_t host = 0; host < hosts.size(); ++host) {
       if (!rows[host].empty()) {
+        std::vector<Row> its_workers;
+        std::ranges::copy_if(workers, std::back_inserter(its_workers),
+                             [&](Row worker) { return seating[worker.front().rank] == host; });
         add_share({hosts[host], workload_.of_relay(rows[host].size(), busy_hosts), has_far_peers}, rows[host], window,
-                  placement);
+                  std::move(its_workers), placement);
       }
     }
     const cost::Coupling coupling = coupling_of_hosts(seating, busy_hosts);
@@ -446,15 +475,19 @@ class GuestPlacer {
     return placement;
   }
 
-  void add_share(GuestPlacement::Share share, Row row, Duration window, GuestPlacement& placement) const {
+  void add_share(GuestPlacement::Share share, Row row, Duration window, std::vector<Row> worker_rows,
+                 GuestPlacement& placement) const {
     const bool is_first_guess_for_one_host = request_.guest_load.empty() && row.size() == order_.guests.size();
-    std::vector<Row> worker_rows = split_among_workers(row, share.crew());
+    const bool is_cut = !worker_rows.empty();
+    if (!is_cut) {
+      worker_rows = split_among_workers(row, share.crew());
+    }
     placement.slowdown =
         std::max(placement.slowdown, slowdown_of(worker_rows, share.crew(), window) / share.host.speed);
     if (is_first_guess_for_one_host) {
       worker_rows = widened(std::move(worker_rows), row, share.crew());
     }
-    const auto dealt_workers = placement.shares_memory && may_deal()
+    const auto dealt_workers = !is_cut && placement.shares_memory && may_deal()
                                    ? dealt(worker_rows, row, share.crew(), request_.guest_load.empty())
                                    : std::nullopt;
     if (dealt_workers) {

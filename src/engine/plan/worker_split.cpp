@@ -29,6 +29,8 @@ double rating_of(const std::vector<Row>& workers, const cost::Crew& host) {
   return cost::rating(cost::on_one_host(crew_of(workers, host), coupling), workers.size());
 }
 
+bool is_one_data_centre(Row row) { return is_flat(row) && cost::is_tight(row.back().gap_before); }
+
 // Fewer than the cores wait for each other less, and leave one for the relay.
 std::set<size_t> worker_counts(const cost::Crew& host) {
   const uint32_t cores = host.cores;
@@ -82,8 +84,8 @@ std::vector<Row> split_among_workers(Row row, const cost::Crew& host) {
 
 std::vector<Row> widened(std::vector<Row> workers, Row row, const cost::Crew& host) {
   constexpr size_t kWidest = 16;
-  const bool is_tight = is_flat(row) && cost::is_tight(row.back().gap_before);
-  const size_t wanted = std::min({is_tight ? kWidestIfTight : kWidest, row.size() / 2, size_t{host.quiet_cores}});
+  const size_t wanted =
+      std::min({is_one_data_centre(row) ? kWidestIfTight : kWidest, row.size() / 2, size_t{host.quiet_cores}});
   if (row.size() < cost::kGuestsWorthAWideStart || workers.size() >= wanted) {
     return workers;
   }
@@ -94,6 +96,14 @@ std::vector<Row> widened(std::vector<Row> workers, Row row, const cost::Crew& ho
     }
   }
   return workers;
+}
+
+std::vector<Row> few_tight_workers(Row row, const cost::Crew& host) {
+  if (row.size() < cost::kGuestsWorthAWideStart || !is_one_data_centre(row)) {
+    return {};
+  }
+  const std::vector<Row> workers = widened(split_among_workers(row, host), row, host);
+  return workers.size() <= kWidestIfTight ? workers : std::vector<Row>{};
 }
 
 bool has_room_to_deal(size_t guests, size_t cores) {

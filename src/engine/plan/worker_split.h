@@ -17,6 +17,10 @@ std::vector<Row> split_among_workers(Row row, const cost::Crew& host);
 // several times over, in a phase that may end before a move can be made.
 std::vector<Row> widened(std::vector<Row> workers, Row row, const cost::Crew& host);
 
+// The workers that the host would start with, if the guests are in one data centre and not worth more than a wide
+// start.
+std::vector<Row> few_tight_workers(Row row, const cost::Crew& host);
+
 // Ports take about an eighth of the time when bulk data moves.
 inline constexpr size_t kCoresForAPortWorker = 8;
 

@@ -138,6 +138,25 @@ TEST(Planner, GivesASmallStoreFewOfManyCores) {
   EXPECT_LE(plan.workers.size(), 14);
 }
 
+TEST(Planner, DividesOneHostsFewWorkersAmongLocalHosts) {
+  Sketch sketch;
+  const auto edges = sketch.fat_tree(32);
+  for (size_t guest = 0; guest < 202; ++guest) {
+    sketch.guest(edges[guest * edges.size() / 202]);
+  }
+  const auto plan_for = [&](size_t count) {
+    return Planner(sketch.scenario)
+        .plan({.hosts = std::vector<HostOffer>(count, {.cores = 32}), .hosts_are_local = true});
+  };
+  const Plan alone = plan_for(1);
+  for (const size_t count : {2, 3, 4}) {
+    const Plan plan = plan_for(count);
+    EXPECT_EQ(hosts_used(plan).size(), count);
+    EXPECT_EQ(plan.workers.size(), alone.workers.size());
+    EXPECT_GE(plan.lookahead_between_workers, alone.lookahead_between_workers);
+  }
+}
+
 TEST(Planner, KeepsTheWholeLookaheadBetweenGuestsOfSplitRacks) {
   const Sketch sketch = store_in_racks(120, 120);
   for (const size_t count : {1, 2}) {
