@@ -1,25 +1,104 @@
 #include "cli/checkers.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
-#include <cmath>
+#include <array>
+#include <boost/algorithm/string/trim.hpp>
+#include <csignal>
+#include <thread>
 
-#include "cli/command_after_run.h"
+#include "base/child_process.h"
+#include "base/utf8.h"
 #include "cli/completed_runs.h"
 #include "cli/run_display.h"
-#include "cluster/coordinator/reporting/account.h"
 #include "cluster/coordinator/reporting/checks.h"
 #include "cluster/results/results_folder.h"
 #include "records/analysis/kept_verdict.h"
-#include "records/analysis/reductions.h"
-#include "records/analysis/summary.h"
+#include "scenario/units.h"
 #include "study/study.h"
 
 namespace simclock::cli {
 namespace {
 
 using cluster::Summary;
+using verdict::Finding;
 using verdict::Outcome;
+
+// The end of what a command prints.
+class Tail {
+ public:
+  explicit Tail(const FileDescriptor& pipe) : pipe_(pipe.get()) {}
+
+  // Returns whether there was any more.
+  bool read_more(int patience_ms) {
+    constexpr size_t kMostKept = 2000;
+    std::array<char, 1 << 16> block;
+    pollfd wanted{.fd = pipe_, .events = POLLIN};
+    if (poll(&wanted, 1, pipe_ < 0 ? std::min(patience_ms, 1) : patience_ms) <= 0) {
+      return false;
+    }
+    const ssize_t size = read(pipe_, block.data(), block.size());
+    pipe_ = size == 0 ? -1 : pipe_;
+    text_.append(block.data(), std::max<ssize_t>(size, 0));
+    text_.erase(0, text_.size() - std::min(text_.size(), kMostKept));
+    return size > 0;
+  }
+  [[nodiscard]] std::string text() const { return valid_utf8(boost::trim_copy(text_)); }
+
+ private:
+  int pipe_;
+  std::string text_;
+};
+
+// Nothing if it was interrupted.
+std::optional<Finding> run_checker(const verdict::Checker& checker, const std::filesystem::path& results,
+                                   const std::function<int()>& interrupts) try {
+  // If simclock is killed, the lifeline closes, and an orphan in the command's process group ends all of that.
+  const HostPipe lifeline;
+  std::vector<std::string> words{"/bin/sh", "-c", R"(( (read -r _ <&3; kill -KILL 0) >&- 2>&- & ); exec "$@" 3<&-)",
+                                 "simclock"};
+  words.insert(words.end(), checker.command.begin(), checker.command.end());
+  words.push_back(without_dots(results));
+  HostPipe output;
+  const auto nothing = FileDescriptor::open("/dev/null", O_RDONLY);
+  const pid_t pid =
+      start_child({.arguments = words,
+                   .descriptors = {nothing.get(), output.writer.get(), output.writer.get(), lifeline.reader.get()},
+                   .folder = checker.folder});
+  output.writer = {};
+  Tail tail(output.reader);
+  const WallTime began = WallClock::now();
+  const Duration timeout(checker.timeout_ns);
+  siginfo_t end{};
+  while (waitid(P_PID, pid, &end, WEXITED | WNOHANG | WNOWAIT) == 0 && end.si_pid == 0 && interrupts() == 0 &&
+         WallClock::now() - began < timeout) {
+    tail.read_more(20);
+  }
+  kill(-pid, SIGKILL);
+  waitpid(pid, nullptr, 0);
+  tail.read_more(0);
+  // The signal may have reached the command too, and cut its work short.
+  if (interrupts() > 0) {
+    return std::nullopt;
+  }
+  const bool has_exited = end.si_pid != 0 && end.si_code == CLD_EXITED;
+  const std::string said = tail.text();
+  const std::string ending =
+      has_exited        ? fmt::format("its command exited with {}", end.si_status)
+      : end.si_pid != 0 ? fmt::format("its command died of signal {}", end.si_status)
+                        : "its command took longer than its `timeout` of " + scenario::format_duration(timeout);
+  const bool passed = has_exited && end.si_status == 0;
+  return passed ? Finding{Outcome::kPassed, said.empty() ? ending : said}
+                : Finding{Outcome::kFailed, said.empty() ? ending : said + '\n' + ending, ending};
+} catch (const std::system_error& error) {
+  return Finding{Outcome::kFailed,
+                 fmt::format("its command could not be run in {}: {}", checker.folder, error.code().message()),
+                 "its command could not be run"};
+}
 
 // A study may have been moved with its scenario.
 void follow_study(verdict::Checker& checker, const std::filesystem::path& results) {
@@ -28,77 +107,6 @@ void follow_study(verdict::Checker& checker, const std::filesystem::path& result
   if (auto study = std::filesystem::exists(checker.folder, gone) ? std::nullopt : study::Study::read(folder)) {
     study->follow_move(folder);
     move_checker(checker, without_dots(study->scenario_file).parent_path());
-  }
-}
-
-// Runs commands on one results folder. A command's word counts only if that was whole both before and after it.
-class GuardedCommands {
- public:
-  GuardedCommands(const std::filesystem::path& results, const std::function<int()>& interrupts)
-      : results_(results), interrupts_(interrupts), damage_(find_damage(results)) {}
-
-  // If it is left to be run later, `hindrance` may get the reason.
-  std::optional<CommandResult> run(verdict::Checker& command, bool keeps_answer_apart, std::string& hindrance) {
-    if (interrupts_() > 0) {
-      return std::nullopt;
-    }
-    follow_study(command, results_);
-    if (std::error_code gone; !std::filesystem::exists(command.folder, gone)) {
-      hindrance = fmt::format("its command runs in {}, which is gone", command.folder);
-      return std::nullopt;
-    }
-    const auto result = damage_ ? std::nullopt : run_after_run(command, results_, keeps_answer_apart, interrupts_);
-    damage_ = result ? find_damage(results_) : damage_;
-    if (damage_) {
-      hindrance = fmt::format(
-          "{}: {}\n`simclock collect` mends them, and `simclock resume` then runs the command",
-          result ? "the results changed while its command ran" : "its command needs the whole results", *damage_);
-    }
-    return damage_ ? std::nullopt : result;
-  }
-
- private:
-  const std::filesystem::path& results_;
-  const std::function<int()>& interrupts_;
-  std::optional<std::string> damage_;
-};
-
-void set_metric(Summary& summary, const std::string& name, Summary::MetricCommand state, Summary::Figure figure) {
-  std::erase(summary.warnings, summary.metric_commands[name].warning);
-  if (!state.warning.empty()) {
-    cluster::add_warning(summary, state.warning);
-  }
-  summary.metric_commands[name] = std::move(state);
-  summary.metrics[name] = figure;
-}
-
-void run_metric(Summary& summary, const std::string& name, GuardedCommands& commands) {
-  verdict::Checker command = summary.metric_commands.at(name).command;
-  std::string why;
-  const auto result = commands.run(command, true, why);
-  const long double figure = result && result->has_succeeded ? records::number_in(result->answer) : records::kNoNumber;
-  if (result && std::isnan(figure)) {
-    why = !result->has_succeeded ? result->ending
-          : result->answer.empty()
-              ? "its command printed nothing"
-              : fmt::format("its command printed '{:.200}', which is not one number", result->answer);
-    why += result->said.empty() ? "" : ":\n" + result->said;
-  }
-  set_metric(
-      summary, name,
-      {command, result.has_value(), why.empty() ? "" : fmt::format("the metric {} has no figure, since {}", name, why)},
-      {static_cast<double>(figure), records::is_large_whole(figure) ? std::optional(figure) : std::nullopt});
-}
-
-void run_check(verdict::Finding& check, GuardedCommands& commands) {
-  if (const auto result = commands.run(*check.pending, false, check.detail)) {
-    const bool passed = result->has_succeeded;
-    check = {.outcome = passed ? Outcome::kPassed : Outcome::kFailed,
-             .detail = result->said.empty() ? result->ending
-                       : passed             ? result->said
-                                            : result->said + '\n' + result->ending,
-             .way = passed ? "" : result->way,
-             .made_by = check.pending};
   }
 }
 
@@ -111,38 +119,6 @@ void move_checker(verdict::Checker& checker, const std::filesystem::path& folder
   checker.folder = folder;
 }
 
-void take_back_commands(Summary& summary, const std::function<void(verdict::Checker&)>& adjust) {
-  for (auto& [name, metric] : summary.metric_commands) {
-    adjust(metric.command);
-    set_metric(summary, name, {metric.command}, {records::kNoNumber});
-  }
-  for (auto& [name, check] : summary.checks) {
-    if (std::optional<verdict::Checker> command = check.pending ? check.pending : check.made_by) {
-      adjust(*command);
-      check = verdict::pending(std::move(*command), check.bounds);
-    }
-  }
-}
-
-void run_pending_commands(Summary& summary, const std::filesystem::path& results,
-                          const std::function<int()>& interrupts) {
-  if (!cluster::has_pending_checks(summary)) {
-    return;
-  }
-  GuardedCommands commands(results, interrupts);
-  for (const auto& [name, metric] : summary.metric_commands) {
-    if (!metric.has_run) {
-      run_metric(summary, name, commands);
-    }
-  }
-  cluster::compare_printed_figures(summary);
-  for (auto& [name, check] : summary.checks) {
-    if (check.pending && !check.bounds) {
-      run_check(check, commands);
-    }
-  }
-}
-
 void run_pending_checks(Summary& summary, const std::filesystem::path& results,
                         const std::function<int()>& interrupts) {
   if (!cluster::has_pending_checks(summary)) {
@@ -153,7 +129,27 @@ void run_pending_checks(Summary& summary, const std::filesystem::path& results,
     throw std::runtime_error(
         fmt::format("{}: {}; {} takes it again", results.string(), *difference, resume_command(results, "collect")));
   }
-  run_pending_commands(summary, results, interrupts);
+  // A command's word counts only if the folder was whole both before and after it.
+  std::optional<std::string> damage = find_damage(results);
+  for (auto& [name, check] : summary.checks) {
+    if (!check.pending || interrupts() > 0) {
+      continue;
+    }
+    follow_study(*check.pending, results);
+    if (std::error_code gone; !std::filesystem::exists(check.pending->folder, gone)) {
+      check.detail = fmt::format("its command runs in {}, which is gone", check.pending->folder);
+      continue;
+    }
+    const auto made = damage ? std::nullopt : run_checker(*check.pending, results, interrupts);
+    damage = made ? find_damage(results) : damage;
+    if (damage) {
+      check.detail = fmt::format(
+          "{}: {}\n`simclock collect` mends them, and `simclock resume` then runs the command",
+          made ? "the results changed while its command ran" : "its command needs the whole results", *damage);
+    } else if (made) {
+      check = {.outcome = made->outcome, .detail = made->detail, .way = made->way, .made_by = check.pending};
+    }
+  }
   // `collect` may have written the summary meanwhile.
   cluster::ResultsFolder folder(results);
   folder.lock_again();
@@ -166,16 +162,7 @@ void run_pending_checks(Summary& summary, const std::filesystem::path& results,
       check = summary.checks.at(name);
     }
   }
-  for (const auto& [name, metric] : summary.metric_commands) {
-    if (latest->metric_commands.contains(name) && !latest->metric_commands.at(name).has_run) {
-      set_metric(*latest, name, metric, summary.metrics.at(name));
-    }
-  }
-  summary = std::move(*latest);
-  if (!summary.metric_commands.empty()) {
-    records::keep_command_metrics(folder.path(), to_json_text(summary));
-  }
-  cluster::describe_verdict(summary, folder.path());
+  cluster::describe_verdict(summary = std::move(*latest), folder.path());
   folder.write(summary);
 }
 

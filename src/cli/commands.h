@@ -9,10 +9,8 @@ namespace simclock::cli {
 inline constexpr int kExitFailed = 1;
 inline constexpr int kExitBadInput = 2;
 
-// Thrown by a command that has already said what went wrong, to end with that status.
-struct CommandFailed {
-  int status = kExitFailed;
-};
+// Thrown by a command that has already said what went wrong, to end with status 1.
+struct CommandFailed {};
 
 // Each adds subcommands whose callbacks do the work. InputError ends with status 2, any other exception with 1.
 void add_check_command(CLI::App& app);
@@ -27,11 +25,8 @@ void add_record_commands(CLI::App& app);
 // files and discard.
 void add_file_commands(CLI::App& app);
 void add_profile_command(CLI::App& app);
-// replay and at.
-void add_replay_commands(CLI::App& app);
-// events, shrink and explain.
+// events and shrink.
 void add_search_commands(CLI::App& app);
-void add_judge_command(CLI::App& app);
 void add_calibrate_command(CLI::App& app);
 void add_vm_kernel_command(CLI::App& app);
 void add_completion_command(CLI::App& app);

@@ -63,11 +63,8 @@ void check_flag_names(const CLI::App& command, std::span<char*> words) {
   }
   const std::vector<std::string_view> known(flags.begin(), flags.end());
   for (const std::string_view word : words) {
-    if (word == "--") {
-      return;
-    }
     const std::string_view flag = word.substr(0, word.find('='));
-    if (flag.starts_with("--") && std::ranges::count(known, flag) == 0) {
+    if (flag.starts_with("--") && flag != "--" && std::ranges::count(known, flag) == 0) {
       throw InputError(scenario::unknown_name("flag", flag, known));
     }
   }
@@ -88,13 +85,11 @@ int run_command(int argc, char** argv) {
   add_check_command(app);
   add_run_commands(app);
   add_status_command(app);
-  add_judge_command(app);
   add_hosts_command(app);
   add_record_commands(app);
   add_file_commands(app);
   add_profile_command(app);
   add_search_commands(app);
-  add_replay_commands(app);
   add_agent_commands(app);
   add_calibrate_command(app);
   add_vm_kernel_command(app);
@@ -154,8 +149,8 @@ int main(int argc, char** argv) {
     std::signal(SIGCHLD, SIG_DFL);  // A parent may have ignored it, and children's statuses would then be lost.
     simclock::cluster::shut_out_openssl_configuration();
     return run_command(argc, argv);
-  } catch (const CommandFailed& failure) {
-    return failure.status;
+  } catch (const CommandFailed&) {
+    return kExitFailed;
   } catch (const simclock::InputError& error) {
     return complain(error, kExitBadInput);
   } catch (const std::exception& error) {

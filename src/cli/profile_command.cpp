@@ -5,9 +5,10 @@
 #include <csignal>
 
 #include "base/error.h"
+#include "base/on_exit.h"
 #include "cli/commands.h"
+#include "cli/interrupts.h"
 #include "cli/options.h"
-#include "cli/replay_commands.h"
 #include "cli/run_display.h"
 #include "profile/replay.h"
 #include "profile/unwinding.h"
@@ -32,9 +33,12 @@ struct Options {
   ClusterOptions hosts;
 };
 
-scenario::Sampling span_in(const replay::Recording& recording, const Options& options) {
-  const records::SavedRun& run = recording.run();
-  const GuestId guest = recording.guest_called(options.guest);
+scenario::Sampling span_in(const records::SavedRun& run, const Options& options) {
+  const std::vector<bool> chosen = run.select_guests({options.guest});
+  const GuestId guest = std::find(chosen.begin(), chosen.end(), true) - chosen.begin();
+  if (std::count(chosen.begin(), chosen.end(), true) > 1) {
+    throw InputError(fmt::format("'{}' is several guests; name one, such as {}", options.guest, run.name_of(guest)));
+  }
   if (options.until <= options.from) {
     throw InputError("--until must be later than --from");
   }
@@ -44,22 +48,30 @@ scenario::Sampling span_in(const replay::Recording& recording, const Options& op
   return {guest, kStart + options.from, std::min(kStart + options.until, run.manifest.limit()), options.off_cpu};
 }
 
-profile::Profile take_profile(replay::Recording& recording, const scenario::Sampling& span,
+profile::Profile take_profile(const records::SavedRun& run, const scenario::Sampling& span,
                               const ClusterOptions& hosts) {
-  const replay::ScratchFolder scratch;
+  std::string scratch = fs::temp_directory_path() / "simclock-profile-XXXXXX";
+  if (mkdtemp(scratch.data()) == nullptr) {
+    throw_errno("cannot make " + scratch);
+  }
+  const OnExit tidy([&] {
+    std::error_code ignored;
+    fs::remove_all(scratch, ignored);
+  });
   RunDisplay display;
-  return profile::unwind_samples(
-      profile::take_samples(recording, span, stage_for(hosts, scratch.path() / "replay", display)));
+  return profile::unwind_samples(profile::replay(
+      run, span,
+      {fs::path(scratch) / "replay", hosts.cluster_file, display.observer(), catch_interrupts(), WallClock::now()},
+      {.placement = hosts.placement(), .core_limit = hosts.cores, .spares = hosts.spares()}, hosts.hosts));
 }
 
 void print_profile(const Options& options) {
-  replay::Recording recording = open_recording(options.folder);
-  const records::SavedRun& run = recording.run();
-  const scenario::Sampling span = span_in(recording, options);
+  const records::SavedRun run(options.folder);
+  const scenario::Sampling span = span_in(run, options);
   if (!options.flame_graph.empty() && !fs::is_directory(fs::absolute(options.flame_graph).parent_path())) {
     throw InputError(fmt::format("--flame-graph: there is no folder {}", options.flame_graph.parent_path().string()));
   }
-  const profile::Profile found = take_profile(recording, span, options.hosts);
+  const profile::Profile found = take_profile(run, span, options.hosts);
   if (found.lacks_perf_map) {
     print_warning(
         "generated code has no names, since its process left no /tmp/perf-PID.map. A JVM writes one as it exits, with "

@@ -20,11 +20,9 @@
 #include "records/analysis/diff.h"
 #include "records/analysis/exports.h"
 #include "records/analysis/log_lines.h"
-#include "records/analysis/metric_samples.h"
 #include "records/analysis/summary.h"
 #include "records/analysis/text.h"
 #include "records/store/drawn_scenario.h"
-#include "replay/failing_lines.h"
 #include "report/report.h"
 #include "scenario/document/spelling.h"
 #include "study/table.h"
@@ -134,10 +132,9 @@ void add_trace(CLI::App& app) {
     std::vector<std::string> fates;
   };
   static const std::map<std::string, decltype(&records::write_pcap)> kWriters = {
-      {"csv", records::write_packets_csv}, {"pcap", records::write_pcap},
-      {"hops", records::write_hops_csv},   {"grants", records::write_grants_csv},
-      {"links", records::write_links_csv}, {"usage", records::write_usage_csv},
-      {"disks", records::write_disks_csv}, {"metrics", records::write_metrics_csv}};
+      {"csv", records::write_packets_csv},   {"pcap", records::write_pcap},       {"hops", records::write_hops_csv},
+      {"grants", records::write_grants_csv}, {"links", records::write_links_csv}, {"usage", records::write_usage_csv},
+      {"disks", records::write_disks_csv}};
   const auto options = std::make_shared<Options>();
   CLI::App* command = app.add_subcommand("trace", "Write a run's trace to standard output");
   add_selection(*command, *options);
@@ -145,9 +142,9 @@ void add_trace(CLI::App& app) {
       ->type_name("NAME")
       ->allow_extra_args(false);
   command
-      ->add_option("--format", options->format,
-                   "Packets as csv or pcap; their hops; grants; link and queue figures; the usage of guests or their "
-                   "disks; or the metrics' samples")
+      ->add_option(
+          "--format", options->format,
+          "Packets as csv or pcap; their hops; grants; link and queue figures; or the usage of guests or their disks")
       ->check(CLI::IsMember(kWriters))
       ->capture_default_str();
   command->add_option("--port", options->ports, "Only packets from or to this port. It may be repeated")
@@ -167,7 +164,7 @@ void add_trace(CLI::App& app) {
     filter.ports = options->ports;
     filter.fates = fates_named(options->fates);
     if ((options->format == "links" || options->format == "grants" || options->format == "usage" ||
-         options->format == "disks" || options->format == "metrics") &&
+         options->format == "disks") &&
         !(filter.ports.empty() && filter.fates.empty())) {
       throw InputError("--port and --fate choose packets, so they do not go with --format " + options->format);
     }
@@ -191,22 +188,20 @@ void add_logs(CLI::App& app) {
     // Gains the recorded system calls among the output. It is off because they drown it; turn it on to see what a guest
     // did between two lines. There is no gain to measure. See journal/decisions/engine/stuck-guests.md.
     bool strace = false;
-    bool without_events = false;
   };
   const auto options = std::make_shared<Options>();
-  CLI::App* command = app.add_subcommand("logs", "Print guests' output and the events, merged, with virtual times");
+  CLI::App* command = app.add_subcommand("logs", "Print guests' output, merged, with virtual times");
   add_selection(*command, *options);
   command->add_option("GUEST", options->guests, "Only these guests. Wildcards work");
   command->add_flag("-f,--follow", options->follow, "Keep printing until the run ends");
   command->add_flag("--strace", options->strace, "Include the system calls that `run --strace` recorded");
-  command->add_flag("--no-events", options->without_events, "Leave out the faults and other events");
   command->callback([options] {
     if (options->follow) {
       records::wait_for_records(options->folder);
     }
     const SavedRun run(options->folder, options->guests);
     TextOutput out;
-    records::write_logs(run, options->filter(run), {options->strace, !options->without_events, options->follow}, out);
+    records::write_logs(run, options->filter(run), options->strace, options->follow, out);
     records::require_all_that_was_shown(run.folder, run.manifest);
     if (options->follow && records::is_abandoned(run.folder)) {
       throw std::runtime_error(
@@ -224,8 +219,8 @@ void add_report(CLI::App& app) {
     const auto held =
         std::filesystem::is_directory(*folder, absent) ? std::optional<HeldFolder>(*folder) : std::nullopt;
     const auto study = study::Study::read(*folder);
-    const std::filesystem::path page = study ? study::write_tables(*study, study::tabulate(*study, *folder), *folder)
-                                             : report::write_report(*folder, replay::failing_lines(*folder));
+    const std::filesystem::path page =
+        study ? study::write_tables(*study, study::tabulate(*study, *folder), *folder) : report::write_report(*folder);
     fmt::print("{}\n", page.string());
   });
 }

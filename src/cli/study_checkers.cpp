@@ -44,9 +44,8 @@ std::vector<fs::path> files_near(const fs::path& home) {
 // Of one that is damaged, the table says so.
 bool has_verdict_of_a_command(const fs::path& results) try {
   const Summary summary = cluster::ResultsFolder(results).summary().value_or(Summary{});
-  return !summary.metric_commands.empty() || std::ranges::any_of(summary.checks, [](const auto& check) {
-    return check.second.made_by || check.second.pending;
-  });
+  return std::ranges::any_of(summary.checks,
+                             [](const auto& check) { return check.second.made_by || check.second.pending; });
 } catch (const std::runtime_error&) {
   return false;
 }
@@ -83,11 +82,14 @@ void StudyCheckers::take_verdicts_back(const fs::path& results) const {
   cluster::ResultsFolder folder(results);
   folder.lock_again();
   Summary summary = folder.summary().value();
-  take_back_commands(summary, [this](verdict::Checker& command) {
-    if (command.folder == old_home_) {
-      move_checker(command, home_);
+  for (auto& [name, check] : summary.checks) {
+    if (std::optional<verdict::Checker> command = check.pending ? check.pending : check.made_by) {
+      if (command->folder == old_home_) {
+        move_checker(*command, home_);
+      }
+      check = verdict::pending(std::move(*command));
     }
-  });
+  }
   folder.write(summary);
 }
 
@@ -101,7 +103,7 @@ void StudyCheckers::judge_again() const {
   if (runs.empty()) {
     return;
   }
-  fmt::print(stderr, "Running the commands of checks and metrics again for {}\n", counted(runs.size(), "run"));
+  fmt::print(stderr, "Running the checks' commands again for {}\n", counted(runs.size(), "run"));
   const size_t at_once = std::max<size_t>(core_count() / std::max(study_.cores, 1U), 1);
   const auto for_each_run = [&](const std::function<void(const fs::path&)>& work) {
     in_parallel(runs.size(), at_once, [&](size_t run, size_t) { work(runs[run]); });

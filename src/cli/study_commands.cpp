@@ -16,7 +16,6 @@
 #include "cli/results_links.h"
 #include "cli/run_display.h"
 #include "cli/study_checkers.h"
-#include "cli/study_display.h"
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/commands/commands.h"
 #include "cluster/coordinator/hosts/host_files.h"
@@ -53,39 +52,31 @@ ScenarioOptions with_value(ScenarioOptions options, const Axis& axis, const std:
   return options;
 }
 
-void note_checker(Study& study, const std::vector<std::string>& command, const fs::path& folder) {
-  for (const std::string& word : command) {
-    std::error_code absent;
-    const fs::path named = without_dots(folder / word.substr(word.starts_with('-') ? word.find('=') + 1 : 0));
-    study.checker_folders.insert(folder);
-    if (fs::exists(named, absent)) {
-      study.checker_folders.insert(fs::is_directory(named, absent) ? named : named.parent_path());
-    }
-  }
-}
-
 void note_scenario(Study& study, const scenario::Scenario& scenario) {
   study.guests = std::max<uint64_t>(study.guests, scenario.guests.size());
   study.needs_whole_cluster |=
       std::ranges::any_of(scenario.guests, [](const auto& guest) { return guest.host.has_value(); });
   for (const scenario::Check& check : scenario.checks) {
-    note_checker(study, check.command, check.folder);
+    for (const std::string& word : check.command) {
+      std::error_code absent;
+      const fs::path named =
+          without_dots(fs::path(check.folder) / word.substr(word.starts_with('-') ? word.find('=') + 1 : 0));
+      study.checker_folders.insert(check.folder);
+      if (fs::exists(named, absent)) {
+        study.checker_folders.insert(fs::is_directory(named, absent) ? named : named.parent_path());
+      }
+    }
   }
   for (const scenario::Metric& metric : scenario.metrics) {
-    note_checker(study, metric.command.words, metric.command.folder);
     if (std::ranges::count(study.metrics, metric.name) == 0) {
       study.metrics.push_back(metric.name);
     }
   }
 }
 
-// So runs may differ only from some later instant on.
 bool has_events(const scenario::Scenario& scenario) {
-  const auto starts_late = [](const scenario::Process& process) { return process.start > kStart; };
   return !scenario.network.changes.empty() || !scenario.network.partitions.empty() ||
-         std::ranges::any_of(scenario.guests, [&](const auto& guest) {
-           return !guest.events.empty() || std::ranges::any_of(guest.processes, starts_late);
-         });
+         std::ranges::any_of(scenario.guests, [](const auto& guest) { return !guest.events.empty(); });
 }
 
 // Its values may matter only beside some of the other keys' values, so those are tried at both ends.
@@ -232,6 +223,49 @@ void print_verdict(const Study& study, const fs::path& folder) {
   }
 }
 
+void print_failures(const report::StudyTable& table, const fs::path& folder) {
+  constexpr size_t kMostRunsShown = 10;
+  for (const report::StudyFailure& failure : table.failures) {
+    fmt::print("{}:\n", records::harmless(failure.title));
+    if (!failure.detail.empty()) {
+      fmt::print("  {}\n", records::indented(failure.detail, "  "));
+    }
+    for (const auto& run : std::span(failure.runs).first(std::min(failure.runs.size(), kMostRunsShown))) {
+      fmt::print("  {}: {}\n    {}\n", records::harmless(run.name), records::indented(run.detail, "    "),
+                 records::harmless(run.command));
+    }
+    if (failure.runs.size() > kMostRunsShown) {
+      fmt::print("  and {} more\n", failure.runs.size() - kMostRunsShown);
+    }
+    if (!failure.is_inconclusive && !failure.runs.empty() &&
+        fs::exists(folder / failure.runs.front().folder / "records/scenario.yaml")) {
+      fmt::print("  `simclock shrink {} --out smallest.yaml` finds the faults that matter.\n",
+                 records::shell_word(folder / failure.runs.front().folder));
+    }
+    fmt::print("\n");
+  }
+}
+
+// Nobody reads a thousand logs. The commonest come first.
+void print_warnings_of_runs(const report::StudyTable& table, const fs::path& folder) {
+  constexpr size_t kMostShown = 10;
+  std::map<std::string, std::vector<std::string>> runs_by_warning;
+  for (const report::StudyTable::Row& row : table.rows) {
+    for (const std::string& warning : study::warnings_of(folder / row.back())) {
+      runs_by_warning[warning].push_back(row.back());
+    }
+  }
+  std::vector<std::pair<std::string, std::vector<std::string>>> all(runs_by_warning.begin(), runs_by_warning.end());
+  std::ranges::stable_sort(all, std::greater{}, [](const auto& each) { return each.second.size(); });
+  for (const auto& [warning, runs] : std::span(all).first(std::min(all.size(), kMostShown))) {
+    const std::string others = runs.size() > 1 ? " and " + counted(runs.size() - 1, "other run") : "";
+    print_warning(fmt::format("in {}{}: {}", runs.front(), others, warning));
+  }
+  if (all.size() > kMostShown) {
+    print_warning(fmt::format("the runs' summaries have {}", counted(all.size() - kMostShown, "other warning")));
+  }
+}
+
 void run_and_tabulate(const Study& study, const std::vector<Point>& points, const fs::path& folder,
                       const fs::path& old_scenario_file, const std::function<int()>& interrupts) {
   const HeldFolder held(folder);
@@ -248,11 +282,10 @@ void run_and_tabulate(const Study& study, const std::vector<Point>& points, cons
   }
   const report::StudyTable table = study::tabulate(study, folder);
   const fs::path page = study::write_tables(study, table, held.path());
-  print_failures(table, folder, true);
-  fmt::print("{}\nThe runs and their tables, as {} and groups.csv, are in {}\nThe plots are in {}\n",
-             study::aligned(table), study.varies_only_the_seed() ? "seeds.csv" : "runs.csv", folder.string(),
-             page.string());
-  print_warnings_of_runs(table, [&](const std::string& run) { return study::warnings_of(folder / run); });
+  print_failures(table, folder);
+  fmt::print("{}\nThe runs and this table, as {}, are in {}\nThe plots are in {}\n", study::aligned(table),
+             study.varies_only_the_seed() ? "seeds.csv" : "runs.csv", folder.string(), page.string());
+  print_warnings_of_runs(table, folder);
   const size_t column = table.missed_column();
   if (const size_t missed = std::ranges::count_if(table.rows, [&](const auto& row) { return row[column] != "0"; })) {
     print_warning(
@@ -530,8 +563,7 @@ void print_study_status(const Study& study, const fs::path& folder) {
   fmt::print("Study of {} over {}: {}.\n{}", counted(study.points.size(), "run"), fmt::join(study.keys, " and "),
              fmt::join(counts, ", "), running);
   if (unchecked > 0) {
-    fmt::print("No verdict yet, since the checks' or metrics' commands have not been run for {}.\n",
-               counted(unchecked, "run"));
+    fmt::print("No verdict yet, since the checks' commands have not been run for {}.\n", counted(unchecked, "run"));
   } else {
     print_verdict(study, folder);
   }

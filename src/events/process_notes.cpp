@@ -15,7 +15,6 @@ constexpr std::array<std::string_view, 9> kStages{
 constexpr std::array<std::string_view, 2> kStreams{"stdout:", "stderr:"};
 constexpr std::string_view kEarlier = " earlier";
 constexpr std::string_view kUndone = "undone:";
-constexpr std::string_view kLooked = "looked:";
 constexpr std::string_view kSdk = "sdk:";
 // Releases up to 0.9.0 noted each whole line after this.
 constexpr std::string_view kSdkLine = "assertion: ";
@@ -53,13 +52,6 @@ std::optional<StageNote> StageNote::parse(std::string_view note) {
     }
   }
   return std::nullopt;
-}
-
-std::string LookNote::text() const { return fmt::format("{} {}", kLooked, status); }
-
-std::optional<LookNote> LookNote::parse(std::string_view note) {
-  LookNote look;
-  return take(note, kLooked, look.status) ? std::optional(look) : std::nullopt;
 }
 
 std::string UndoneNote::text() const {

@@ -41,14 +41,6 @@ struct StageNote {
   static std::optional<StageNote> parse(std::string_view note);
 };
 
-// How the command of `simclock at` has ended.
-struct LookNote {
-  int status = 0;  // As wait gives it.
-
-  [[nodiscard]] std::string text() const;
-  static std::optional<LookNote> parse(std::string_view note);
-};
-
 // That a power loss has undone changes to files that a process had made, or that its disk was emptied.
 struct UndoneNote {
   uint32_t process = 0;

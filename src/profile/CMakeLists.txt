@@ -1,1 +1,1 @@
-simclock_library(profile LINKS simclock_replay dw elf iberty)
+simclock_library(profile LINKS simclock_cluster dw elf iberty)

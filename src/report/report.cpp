@@ -6,15 +6,14 @@
 #include "base/folder_lock.h"
 #include "base/parallel.h"
 #include "records/analysis/audit/audit.h"
+#include "records/analysis/metrics.h"
 #include "report/events.h"
 #include "report/guest_usage.h"
 #include "report/links.h"
-#include "report/metric_charts.h"
 #include "report/output_tails.h"
 #include "report/pace.h"
 #include "report/page_file.h"
 #include "report/time_axis.h"
-#include "report/timeline.h"
 #include "report/topology_map.h"
 #include "report/traffic.h"
 
@@ -61,6 +60,11 @@ Json run_facts(const SavedRun& run, const records::Totals& totals) {
   return json;
 }
 
+Json metric_figures(const SavedRun& run) {
+  const TimeAxis axis(run.manifest.limit(), 10ms);
+  return {{"bin", in_seconds(axis.width())}, {"series", records::measure_over_time(run, axis.width())}};
+}
+
 void add_figures(const SavedRun& run, Json& data) {
   const bool traced = run.scenario.trace != scenario::TraceLevel::kOff;
   Json traffic;
@@ -70,7 +74,7 @@ void add_figures(const SavedRun& run, Json& data) {
   Json usage;
   Json metrics;
   side_by_side({[&] { traffic = traced ? traffic_figures(run) : Json(); }, [&] { output = output_tails(run); },
-                [&] { usage = usage_figures(run); }, [&] { metrics = metric_charts(run); },
+                [&] { usage = usage_figures(run); }, [&] { metrics = metric_figures(run); },
                 [&] {
                   const std::vector<PortTotals> ports = port_totals(run);
                   map = topology_map(run.scenario, ports);
@@ -96,8 +100,7 @@ Json optional_document(const std::filesystem::path& path) {
 
 }  // namespace
 
-std::filesystem::path write_report(const std::filesystem::path& results,
-                                   std::span<const verdict::FailingLine> failing) {
+std::filesystem::path write_report(const std::filesystem::path& results) {
   SavedRun run(results);
   // Two reports would each rename the other's unfinished files.
   const auto turn = FolderLock::take_turn(results);
@@ -109,10 +112,6 @@ std::filesystem::path write_report(const std::filesystem::path& results,
             {"pace", pace_figures(results)}};
   if (audit[records::Check::kWhole].problems == 0) {
     add_figures(run, data);
-    if (run.manifest.limit() > kStart &&
-        (data["summary"].value("status", Json()) == "failed" || data["summary"].value("verdict", Json()) == "failed")) {
-      data["timeline"] = timeline_figures(run, failing);
-    }
   }
   // It quotes guests' output, so it is for those who may read the records.
   const auto of_records =

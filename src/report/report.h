@@ -1,15 +1,11 @@
 #pragma once
 
 #include <filesystem>
-#include <span>
-
-#include "verdict/failing_line.h"
 
 namespace simclock::report {
 
 // Writes report.html and links.csv into a results folder, and returns the page's path. A run that failed, is damaged or
 // is still going on gets a page too, which says so. For damaged records it then throws DamagedRecords.
-std::filesystem::path write_report(const std::filesystem::path& results,
-                                   std::span<const verdict::FailingLine> failing = {});
+std::filesystem::path write_report(const std::filesystem::path& results);
 
 }  // namespace simclock::report

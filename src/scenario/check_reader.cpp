@@ -2,10 +2,15 @@
 
 #include <fmt/format.h>
 #include <re2/re2.h>
+#include <unistd.h>
 
-#include "scenario/command_after_run.h"
+#include "base/folders.h"
 #include "scenario/document/budget.h"
+#include "scenario/document/input_file.h"
+#include "scenario/document/input_log.h"
+#include "scenario/guests/process_reader.h"
 #include "scenario/reporters.h"
+#include "scenario/units.h"
 
 namespace simclock::scenario {
 namespace {
@@ -39,11 +44,33 @@ void read_bounds(const Field& entry, const std::vector<Metric>& metrics, Check& 
 void read_checker(const Field& entry, const std::filesystem::path& file, Check& check,
                   std::vector<std::string>& warnings) {
   entry.allow_keys({"command", "timeout", "from"});
-  CommandAfterRun command = read_command_after_run(entry, file, "the check will fail", warnings);
+  const Field command = entry.require("command");
   check.kind = Check::Kind::kCommand;
-  check.command = std::move(command.words);
-  check.folder = std::move(command.folder);
-  check.timeout = command.timeout;
+  check.command = read_command(command);
+  check.folder = without_dots(path_beside(file, "."));
+  entry.read("timeout", check.timeout, parse_run_length);
+  if (check.command.empty() || check.command.front().empty()) {
+    command.fail("the command is empty");
+  }
+  // A study takes no other checker, which may follow its interpreter. A later word, or the value of an option, may name
+  // a file that it writes.
+  for (const std::string& word : check.command) {
+    if (word.starts_with('-')) {
+      break;
+    }
+    if (std::error_code absent; std::filesystem::is_regular_file(path_beside(file, word), absent)) {
+      InputLog::note(path_beside(file, word));
+      if (word != check.command.front() || !word.starts_with('/')) {
+        break;
+      }
+    }
+  }
+  if (std::string& program = check.command.front(); program.find('/') != std::string::npos) {
+    program = path_beside(std::filesystem::path(check.folder) / file.filename(), program);
+    if (access(program.c_str(), X_OK) != 0) {
+      warnings.push_back(command.located(fmt::format("{} cannot be run, so the check will fail", program)));
+    }
+  }
 }
 
 void read_asserting_guests(const Field& entry, const GuestList& guest_list, Check& check) {
@@ -51,8 +78,12 @@ void read_asserting_guests(const Field& entry, const GuestList& guest_list, Chec
   check.kind = Check::Kind::kAssertions;
   for (const Field& item : entry.items_of("antithesis")) {
     for (const GuestId id : item.as([&](const std::string& name) { return guest_list.named(name); })) {
+      Guest& guest = guest_list.guests()[id];
+      if (guest.kind == GuestKind::kVm) {
+        item.fail(guest.name + " is of kind: vm, and only process guests can report assertions");
+      }
       check.guests.push_back(id);
-      guest_list.guests()[id].reports_assertions = true;
+      guest.reports_assertions = true;
     }
   }
 }
@@ -72,8 +103,7 @@ void read_reporting_guests(const Field& entry, const GuestList& guest_list, Chec
 void require_reporters(const Field& entry, const Check& check, const std::vector<Metric>& metrics,
                        const std::vector<Guest>& guests) {
   const std::vector<ProcessId> reporters = cast_of(check, metrics, guests).reporters;
-  if (reporters.empty() && check.kind == Check::Kind::kMetric &&
-      !std::ranges::find(metrics, check.metric, &Metric::name)->is_of_command()) {
+  if (reporters.empty() && check.kind == Check::Kind::kMetric) {
     entry.fail(
         "it rests on no process, since those with `expect: running` or `any` may never print what they know. Name the "
         "guests that report in its `from`, or give a process a `done` line");

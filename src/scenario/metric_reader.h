@@ -1,14 +1,12 @@
 #pragma once
 
-#include <filesystem>
+#include <vector>
 
 #include "scenario/document/field.h"
 #include "scenario/guests/guest_list.h"
 
 namespace simclock::scenario {
 
-// Commands run beside `file`.
-void read_metrics(const std::vector<Field>& entries, const std::filesystem::path& file, const GuestList& guest_list,
-                  Scenario& scenario);
+std::vector<Metric> read_metrics(const std::vector<Field>& entries, const GuestList& guest_list);
 
 }  // namespace simclock::scenario

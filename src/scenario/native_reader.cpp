@@ -25,6 +25,28 @@ constexpr auto kKeys = std::to_array<std::string_view>(
     {"duration", "seed", "fault_seed", "window", "trace", "epoch", "rewrite_calls", "end_early", "folder", "vars",
      "network", "guests", "events", "faults", "metrics", "checks", "test_commands"});
 
+// An extra key is allowed if it is plainly there to hold what aliases refer to.
+void check_top_level_keys(const Field& root) {
+  for (const Field& entry : root.entries()) {
+    const bool holds_anchors = entry.key().starts_with("x-") || entry.is_anchored();
+    if (std::ranges::find(kKeys, entry.key()) == kKeys.end() && !holds_anchors && entry.key() != "$schema") {
+      entry.fail(unknown_name("key", entry.key(), kKeys));
+    }
+  }
+}
+
+void define_variables(const Field& root, Scope& scope) {
+  constexpr auto kBuiltIn = std::to_array<std::string_view>({"index", "count", "name", "ip", "seed"});
+  for (const Field& variable : root.entries_of("vars")) {
+    if (std::ranges::find(kBuiltIn, variable.key()) != kBuiltIn.end()) {
+      variable.fail("this name already has a meaning in {{...}}");
+    }
+    if (!(variable.is_map() || variable.is_list()) || !variable.is_anchored()) {
+      scope.define(variable.key(), variable.is_spelt_null() ? "" : variable.text());
+    }
+  }
+}
+
 int64_t parse_epoch(const std::string& text) {
   constexpr int kFirstYear = 1970;
   constexpr int kLastYear = 2200;
@@ -61,6 +83,19 @@ void read_settings(const Field& root, const Overrides& overrides, Scenario& scen
   }
 }
 
+// A file beside which its relative paths are to be found.
+std::filesystem::path place_of(const Field& root, const std::filesystem::path& file) {
+  const auto folder = root.find("folder");
+  if (!folder) {
+    return file;
+  }
+  const std::filesystem::path place = path_beside(file, folder->text());
+  if (std::error_code absent; !std::filesystem::is_directory(place, absent)) {
+    folder->fail(fmt::format("{} is not a folder", place.string()));
+  }
+  return place / file.filename();
+}
+
 // Empty if a flag or a path has bytes that YAML cannot hold.
 std::string write_as_drawn(const Field& root, const std::filesystem::path& file, const Scenario& scenario,
                            const std::string& events) try {
@@ -92,46 +127,13 @@ std::string write_as_drawn(const Field& root, const std::filesystem::path& file,
 
 }  // namespace
 
-void check_top_level_keys(const Field& root) {
-  for (const Field& entry : root.entries()) {
-    const bool holds_anchors = entry.key().starts_with("x-") || entry.is_anchored();
-    if (std::ranges::find(kKeys, entry.key()) == kKeys.end() && !holds_anchors && entry.key() != "$schema") {
-      entry.fail(unknown_name("key", entry.key(), kKeys));
-    }
-  }
-}
-
-std::filesystem::path place_of(const Field& root, const std::filesystem::path& file) {
-  const auto folder = root.find("folder");
-  if (!folder) {
-    return file;
-  }
-  const std::filesystem::path place = path_beside(file, folder->text());
-  if (std::error_code absent; !std::filesystem::is_directory(place, absent)) {
-    folder->fail(fmt::format("{} is not a folder", place.string()));
-  }
-  return place / file.filename();
-}
-
-void define_variable(const Field& variable, Scope& scope) {
-  constexpr auto kBuiltIn = std::to_array<std::string_view>({"index", "count", "name", "ip", "seed"});
-  if (std::ranges::find(kBuiltIn, variable.key()) != kBuiltIn.end()) {
-    variable.fail("this name already has a meaning in {{...}}");
-  }
-  if (!(variable.is_map() || variable.is_list()) || !variable.is_anchored()) {
-    scope.define(variable.key(), variable.is_spelt_null() ? "" : variable.text());
-  }
-}
-
 Scenario read_native_scenario(const Document& document, const std::filesystem::path& own_file,
                               const Overrides& overrides) {
   Scenario scenario;
   Scope scope;
   const Field root = document.root(&scope);
   check_top_level_keys(root);
-  for (const Field& variable : root.entries_of("vars")) {
-    define_variable(variable, scope);
-  }
+  define_variables(root, scope);
   root.read("seed", scenario.seed, parse_seed);
   scenario.seed = overrides.seed.value_or(scenario.seed);
   scope.define("seed", std::to_string(scenario.seed));
@@ -173,7 +175,7 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
   if (const auto background = network ? network->find("background") : std::nullopt) {
     read_background(*background, topology);
   }
-  read_metrics(root.entries_of("metrics"), file, guest_list, scenario);
+  scenario.metrics = read_metrics(root.entries_of("metrics"), guest_list);
   read_checks(root.entries_of("checks"), file, guest_list, scenario);
   add_check_of_test_commands(root, scenario);
   scenario.window = overrides.window.value_or(scenario.window);

@@ -190,8 +190,8 @@ struct Expectation {
 struct Process {
   // One of the guest's `run`, the command of its `ready`, or that of an `exec` event. The next two are the carrier,
   // which runs as root: it fills the guest's mounts before its `run`, or gives folders to other guests after that.
-  // kTest starts the guest's test commands, and lives while its `run` does. kLook is the command of `simclock at`.
-  enum class Role : uint8_t { kRun, kCheck, kExec, kTake, kGive, kTest, kLook };
+  // kTest starts the guest's test commands, and lives while its `run` does.
+  enum class Role : uint8_t { kRun, kCheck, kExec, kTake, kGive, kTest };
 
   std::string program;                   // An absolute path as the guest sees it.
   std::vector<std::string> arguments;    // From argv[0].
@@ -621,40 +621,15 @@ struct BundledFile {
   SIMCLOCK_FIELDS(source, name)
 };
 
-// One end of the span of time that a metric reads.
-struct SpanEnd {
-  Instant at;
-  std::string printed;  // If there is one, the first line that matches it gives the instant.
-  std::vector<GuestId> by;
-  SIMCLOCK_FIELDS(at, printed, by)
-};
-
-// It runs after the run, on the machine where simclock was run.
-struct CommandAfterRun {
-  std::vector<std::string> words;
-  std::string folder;
-  Duration timeout = 10min;  // In wall time.
-  SIMCLOCK_FIELDS(words, folder, timeout)
-};
-
-// A figure that is taken from guests' output or files, or that a command prints.
+// A figure that is taken from guests' output.
 struct Metric {
-  enum class Reduction : uint8_t { kLast, kFirst, kMin, kMax, kSum, kMean, kMedian, kP90, kP99, kCount, kP999 };
+  enum class Reduction : uint8_t { kLast, kFirst, kMin, kMax, kSum, kMean, kMedian, kP90, kP99, kCount };
   std::string name;
   std::string pattern;  // Its first group is the number.
   Reduction reduction = Reduction::kLast;
   bool from_all = true;
   std::vector<GuestId> from;
-  std::string file;  // A pattern for paths among the guests' files in the results.
-  SpanEnd since{kStart};
-  SpanEnd until{kNever};
-  CommandAfterRun command;
-
-  [[nodiscard]] bool is_of_command() const { return !command.words.empty(); }
-  [[nodiscard]] bool reads_output() const { return !is_of_command() && file.empty(); }
-  [[nodiscard]] bool reads(GuestId guest) const { return from_all || std::ranges::binary_search(from, guest); }
-  SIMCLOCK_FIELDS(name, pattern, reduction, from_all, from, SinceFormat(12, file), SinceFormat(12, since),
-                  SinceFormat(12, until), SinceFormat(12, command))
+  SIMCLOCK_FIELDS(name, pattern, reduction, from_all, from)
 };
 
 // A condition that a run's results must meet.

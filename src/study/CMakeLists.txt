@@ -1,1 +1,1 @@
-simclock_library(study LINKS simclock_cluster simclock_replay simclock_report)
+simclock_library(study LINKS simclock_cluster simclock_report)

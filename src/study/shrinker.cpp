@@ -2,18 +2,25 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include <set>
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "cluster/coordinator/reporting/checks.h"
 #include "cluster/coordinator/resuming/outline.h"
 #include "cluster/results/results_folder.h"
 #include "cluster/store/setup.h"
 #include "records/analysis/past_events.h"
 #include "records/analysis/text.h"
+#include "records/store/drawn_scenario.h"
+#include "scenario/document/yaml.h"
 #include "scenario/document/yaml_writer.h"
-#include "study/nearby_runs.h"
+#include "scenario/load.h"
+#include "scenario/units.h"
 #include "study/simpler_events.h"
+#include "study/trials.h"
 
 namespace simclock::study {
 namespace {
@@ -21,6 +28,54 @@ namespace {
 namespace fs = std::filesystem;
 using cluster::Summary;
 using scenario::DocumentNode;
+
+DocumentNode read_drawn(const fs::path& results) {
+  if (std::error_code absent; fs::exists(results / kStudyFile, absent)) {
+    throw InputError(fmt::format("{} holds a study; name the folder of one of its runs", results.string()));
+  }
+  DocumentNode root =
+      scenario::parse_yaml(records::read_drawn_scenario(results), {std::make_shared<std::string>(results), 1});
+  for (const char* key : {"events", "folder", "fault_seed"}) {
+    if (root.find(key) == nullptr) {
+      root.origin.fail(fmt::format("its scenario has no '{}'", key));
+    }
+  }
+  return root;
+}
+
+// Trials have one host, and where a guest runs changes no result.
+DocumentNode without_pins(DocumentNode root) {
+  const auto unpin = [](DocumentNode& guest) {
+    std::erase_if(guest.children, [](const DocumentNode& entry) { return entry.key == "host"; });
+  };
+  const auto entries_of = [](DocumentNode* map) { return map == nullptr ? std::span<DocumentNode>() : map->children; };
+  for (DocumentNode& group : entries_of(root.find("guests"))) {
+    unpin(group);
+    std::ranges::for_each(entries_of(group.find("members")), unpin);
+  }
+  return root;
+}
+
+// Whether `fault_seed` may decide something that is drawn only as the run goes on.
+bool draws_faults(const DocumentNode& node, bool is_in_an_event = false) {
+  const auto has = [&](const char* key) { return node.find(key) != nullptr; };
+  const auto fails_by_chance = [](const DocumentNode& disk) {
+    return disk.find("crash") != nullptr || disk.find("errors") != nullptr;
+  };
+  return (node.key == "disk" && fails_by_chance(node)) ||
+         (node.key == "disks" && std::ranges::any_of(node.children, fails_by_chance)) ||
+         (node.key == "dns" && (has("errors") || has("loss"))) ||
+         (is_in_an_event && (has("loss") || has("reorder") || has("duplicate") || has("jitter") ||
+                             has("reorder_delay") || has("spread") || has("stalls"))) ||
+         std::ranges::any_of(node.children, [&](const DocumentNode& child) {
+           return draws_faults(child, is_in_an_event || node.key == "events");
+         });
+}
+
+void escape_dollars(DocumentNode& node) {
+  boost::replace_all(node.text, "$", "$$");
+  std::ranges::for_each(node.children, escape_dollars);
+}
 
 // Of `exec` events, as they are written.
 using Commands = std::set<std::string>;
@@ -60,32 +115,67 @@ std::vector<Commands> choices_of_commands(const Schedule& events) {
   return choices;
 }
 
-fs::path study_beside(const fs::path& smallest) { return fs::path(smallest).replace_extension(".ci.sh"); }
-
-std::string describe_other_ends(const std::vector<std::string>& others) {
-  constexpr size_t kMostListed = 5;
-  if (others.empty()) {
-    return "";
+// What must stay wrong. A check that fails only because the run has broken down in another way does not count.
+class Failure {
+ public:
+  Failure(const Summary& summary, std::string check) : check_(std::move(check)) {
+    const auto failed = std::ranges::find_if(summary.checks, [&](const auto& each) {
+      return each.second.outcome == verdict::Outcome::kFailed && (check_.empty() || each.first == check_);
+    });
+    if (!summary.ended || cluster::has_pending_checks(summary)) {
+      throw InputError("the run has not reached its end; `simclock resume` goes on with it");
+    }
+    if (failed == summary.checks.end() && !check_.empty()) {
+      throw InputError(fmt::format("the run has no failed check named '{}'", check_));
+    }
+    if (failed == summary.checks.end() && summary.status == "completed") {
+      throw InputError(cluster::has_passed(summary) ? "nothing failed in this run, so there is nothing to shrink"
+                                                    : "the verdict is inconclusive, so there is no failure to shrink");
+    }
+    check_ = failed == summary.checks.end() ? "" : failed->first;
+    signs_ = signs_in(summary);
+    // One of the broken assertions is enough.
+    signs_.resize(std::min<size_t>(signs_.size(), 2));
   }
-  const size_t listed = std::min(others.size(), kMostListed);
-  return fmt::format(
-      "{} of those runs did not pass for another reason, so the study may not pass even without this bug:\n  {}\n{}",
-      others.size(), fmt::join(std::span(others).first(listed), "\n  "),
-      listed < others.size() ? fmt::format("  and {} more\n", others.size() - listed) : "");
-}
+
+  [[nodiscard]] std::string text() const {
+    return check_.empty() ? "the run fails" : records::harmless(check_) + " fails";
+  }
+  [[nodiscard]] bool is_in(const Summary& summary) const {
+    const std::vector<std::string> signs = signs_in(summary);
+    return std::ranges::all_of(signs_, [&](const std::string& sign) { return std::ranges::count(signs, sign) > 0; });
+  }
+  // And no other has taken its place.
+  [[nodiscard]] bool is_gone_from(const Summary& summary) const {
+    return check_.empty() ? summary.status == "completed" : summary.checks.at(check_).has_passed();
+  }
+
+ private:
+  [[nodiscard]] std::vector<std::string> signs_in(const Summary& summary) const {
+    std::vector<std::string> signs{"reason: " + summary.reason.substr(0, summary.reason.find_first_of(";\n"))};
+    const auto found = summary.checks.find(check_);
+    if (found == summary.checks.end() || found->second.outcome != verdict::Outcome::kFailed) {
+      return signs;
+    }
+    std::ranges::copy(verdict::ways_of_failing(found->second), std::back_inserter(signs));
+    return signs;
+  }
+
+  std::string check_;
+  std::vector<std::string> signs_;
+};
 
 class Shrinker {
  public:
   explicit Shrinker(const Shrinking& shrinking)
       : shrinking_(shrinking),
-        drawn_(shrinking.results),
+        root_(without_pins(read_drawn(shrinking.results))),
         summary_(cluster::ResultsFolder(shrinking.results).summary().value_or(Summary{})),
-        failure_(summary_, shrinking.check, "shrink"),
-        schedule_(drawn_.events()),
-        scenario_(drawn_.load(drawn_.text_with(schedule_))),
+        failure_(summary_, shrinking.check),
+        schedule_(std::exchange(root_.find("events")->children, {})),
+        scenario_(load(text_with(schedule_))),
         cues_(cluster::instants_of_cues(scenario_, records::decisions_of(records::SavedRun(shrinking.results)))),
-        trials_(scenario_.guests.size(), shrinking.limits),
-        nearby_(drawn_, failure_, trials_) {
+        trials_(scenario_.guests.size(), shrinking.cores, shrinking.interrupts) {
     if (!cluster::is_repeatable(scenario_)) {
       throw InputError("a run with `cpu: measured` does not repeat, so it cannot be shrunk");
     }
@@ -97,30 +187,44 @@ class Shrinker {
     warm_up();
     confirm();
     audits_ = find_audits();
-    simplify();
-    const std::string aside = regain_robustness();
-    const std::string robustness = write_study();
-    return fmt::format(
-        "{}`simclock run {}` repeats the failure.\n{}{}",
-        scenario::write_scenario(scenario::map_of_nodes("", {scenario::list_of_nodes("events", schedule_)})),
-        records::shell_word(shrinking_.out), robustness, aside);
+    for (size_t next = 0, idle = 0; idle < kSimplifications.size() && shrinking_.interrupts() == 0; ++next) {
+      const Simplification& way = kSimplifications[next % kSimplifications.size()];
+      for (++idle; try_first(way.doing, way.propose(schedule_, scenario_)); idle = 1) {
+        write();
+        report(way.doing);
+        warm_up();
+      }
+    }
+    return scenario::write_scenario(scenario::map_of_nodes("", {scenario::list_of_nodes("events", schedule_)}));
   }
 
  private:
-  [[nodiscard]] bool is_interrupted() const { return shrinking_.limits.interrupts() > 0; }
-
   [[nodiscard]] std::string count_events() const {
     return fmt::format("{} event{}", schedule_.size(), schedule_.size() == 1 ? "" : "s");
   }
 
-  [[nodiscard]] std::optional<Trials::Plan> plan_for(Schedule events) const {
-    const std::optional<std::string> text = drawn_.if_valid(drawn_.text_with(std::move(events)));
-    return text ? std::optional(Trials::Plan{.scenario = *text}) : std::nullopt;
+  [[nodiscard]] std::string text_with(Schedule events, bool names_folder = true) const {
+    DocumentNode root = root_;
+    root.find("events")->children = std::move(events);
+    std::erase_if(root.children, [&](const DocumentNode& entry) { return !names_folder && entry.key == "folder"; });
+    return scenario::write_scenario(root);
+  }
+
+  [[nodiscard]] scenario::Scenario load(const std::string& text) const {
+    return scenario::parse_scenario(text, shrinking_.results / "records/scenario.yaml");
+  }
+
+  // Nothing if it would be refused, as when a `start` has lost its `kill`, or a check the only `exec` that reports.
+  [[nodiscard]] std::optional<std::string> if_valid(std::string text) const try {
+    std::ignore = load(text);
+    return text;
+  } catch (const InputError&) {
+    return std::nullopt;
   }
 
   void report(std::string_view doing) {
     reported_at_ = WallClock::now();
-    fmt::print(stderr, "{:.0f} s, {} runs, {}: {} left\n", in_seconds(reported_at_ - began_), trials_.ended(), doing,
+    fmt::print(stderr, "{:.0f} s, {} runs, {}: {} left\n", in_seconds(reported_at_ - began_), runs_, doing,
                count_events());
   }
 
@@ -129,7 +233,7 @@ class Shrinker {
     const Instant end = kStart + std::chrono::ceil<Duration>(std::chrono::duration<double>(summary_.virtual_seconds));
     const Instant until = cluster::ScenarioOutline(scenario_).calm_until(cues_);
     if (until < end && until - trials_.warm_until() > (end - trials_.warm_until()) / 8) {
-      trials_.warm_up({.scenario = drawn_.text_with(schedule_)}, until);
+      trials_.warm_up(text_with(schedule_), until);
     }
   }
 
@@ -141,37 +245,34 @@ class Shrinker {
       }
       return failure_.is_in(summary);
     };
-    if (!trials_.find_first({1, [&](size_t) { return plan_for(schedule_); }, repeats})) {
-      throw std::runtime_error(is_interrupted() ? "interrupted" : "the failure did not come again");
+    if (!trials_.find_first({1, [&](size_t) { return text_with(schedule_); }, repeats})) {
+      throw std::runtime_error(shrinking_.interrupts() > 0 ? "interrupted" : "the failure did not come again");
     }
-    adopt(schedule_);
+    ++runs_;
+    write();
   }
 
   // A check may want what an `exec` prints. Without that it fails too, and in the same way, but for no fault.
   // The audits are the fewest commands with which alone it passes.
   Commands find_audits() {
     const std::vector<Commands> choices = choices_of_commands(schedule_);
-    const auto fails = [&](size_t, const Summary& summary) { return failure_.is_in(summary); };
+    const auto fails = [&](size_t, const Summary& summary) {
+      ++runs_;
+      return failure_.is_in(summary);
+    };
     if (choices.empty()) {
       return {};
     }
-    if (auto bare = plan_for({}); bare && !trials_.find_first({1, [&](size_t) { return bare; }, fails})) {
+    if (auto bare = if_valid(text_with({})); bare && !trials_.find_first({1, [&](size_t) { return bare; }, fails})) {
       return {};
     }
-    const auto passes = [&](size_t, const Summary& summary) { return failure_.is_gone_from(summary); };
-    const auto plan = [&](size_t choice) { return plan_for(events_with(choices[choice], schedule_)); };
-    const auto found = trials_.find_first({choices.size(), plan, passes});
+    const auto passes = [&](size_t, const Summary& summary) {
+      ++runs_;
+      return failure_.is_gone_from(summary);
+    };
+    const auto text_of = [&](size_t choice) { return if_valid(text_with(events_with(choices[choice], schedule_))); };
+    const auto found = trials_.find_first({choices.size(), text_of, passes});
     return found ? choices[*found] : Commands{};
-  }
-
-  void simplify() {
-    for (size_t next = 0, idle = 0; idle < kSimplifications.size() && !is_interrupted(); ++next) {
-      const Simplification& way = kSimplifications[next % kSimplifications.size()];
-      for (++idle; try_first(way.doing, way.propose(schedule_, scenario_)); idle = 1) {
-        report(way.doing);
-        warm_up();
-      }
-    }
   }
 
   // Takes the first that keeps the failure, and returns whether there was one.
@@ -181,131 +282,78 @@ class Shrinker {
       edits[edit](events);
       return events;
     };
-    const auto hash_of = [&](size_t edit) { return hash64(as_view(drawn_.text_with(edited(edit)))); };
     std::set<uint64_t> begun;
-    const auto plan = [&](size_t edit) -> std::optional<Trials::Plan> {
+    const auto text_of = [&](size_t edit) -> std::optional<std::string> {
       if (!audits_.empty() &&
-          drawn_.text_with(events_with(audits_, edited(edit))) != drawn_.text_with(events_with(audits_, schedule_))) {
+          text_with(events_with(audits_, edited(edit))) != text_with(events_with(audits_, schedule_))) {
         return std::nullopt;
       }
-      const uint64_t hash = hash_of(edit);
-      return rejected_.contains(hash) || !begun.insert(hash).second ? std::nullopt : plan_for(edited(edit));
+      std::string text = text_with(edited(edit));
+      if (const uint64_t hash = hash64(as_view(text)); harmless_.contains(hash) || !begun.insert(hash).second) {
+        return std::nullopt;
+      }
+      return if_valid(std::move(text));
     };
     const auto keeps_failure = [&](size_t edit, const Summary& summary) {
+      ++runs_;
       if (WallClock::now() > reported_at_ + 5s) {
         report(doing);
       }
       const bool is_kept =
           failure_.is_in(summary) && (audits_.empty() || summary.missed_events <= summary_.missed_events);
       if (!is_kept) {
-        rejected_.insert(hash_of(edit));
+        harmless_.insert(hash64(as_view(text_with(edited(edit)))));
       }
       return is_kept;
     };
-    for (; const auto found = trials_.find_first({edits.size(), plan, keeps_failure}); begun.clear()) {
-      if (nearby_.fails_in_at_least(needed_nearby_, edited(*found))) {
-        adopt(edited(*found));
-        return true;
-      }
-      rejected_.insert(hash_of(*found));
+    const auto found = trials_.find_first({edits.size(), text_of, keeps_failure});
+    if (found) {
+      schedule_ = edited(*found);
+      scenario_ = load(text_with(schedule_));
     }
-    return false;
+    return found.has_value();
   }
 
-  void adopt(Schedule schedule) {
-    schedule_ = std::move(schedule);
-    steps_.push_back(schedule_);
-    scenario_ = drawn_.load(drawn_.text_with(schedule_));
-    write_file_durably(shrinking_.out, as_view(drawn_.text_for(shrinking_.out, schedule_)));
+  void write() const {
+    std::error_code absent;
+    const bool is_beside =
+        fs::equivalent(root_.find("folder")->text, fs::absolute(shrinking_.out).parent_path(), absent);
+    write_file_durably(shrinking_.out, as_view(text_with(schedule_, !is_beside)));
   }
-
-  // The smallest schedule lies at the very edge of the failure. If the first was much less so, this goes back to a step
-  // that still was, and on from there with only such steps. Nearby runs for every step from the start would cost
-  // several times as much. Returns what the user should know of that.
-  std::string regain_robustness() {
-    constexpr size_t kFewestToGoBy = 4;
-    const auto most_of = [](size_t count) { return count * 2 / 3; };
-    report("trying nearby runs");
-    const size_t at_last = nearby_.measure(schedule_).failed;
-    const size_t at_first = at_last >= most_of(NearbyRuns::kUsualCount) ? 0 : nearby_.measure(steps_.front()).failed;
-    if (at_first < kFewestToGoBy || at_last >= most_of(at_first) || is_interrupted()) {
-      return "";
-    }
-    needed_nearby_ = most_of(at_first);
-    const auto first_frail = std::partition_point(steps_.begin() + 1, steps_.end() - 1, [&](const Schedule& step) {
-      return nearby_.fails_in_at_least(needed_nearby_, step);
-    });
-    if (is_interrupted()) {
-      return "";
-    }
-    adopt(*std::prev(first_frail));
-    report("going back to a robust schedule");
-    trials_.cool_down();
-    warm_up();
-    simplify();
-    return fmt::format("A simpler schedule fails too, but in only {} of {} nearby runs, and was passed over.\n",
-                       at_last, NearbyRuns::kUsualCount);
-  }
-
-  std::string write_study() {
-    constexpr size_t kEnoughFailures = 3;
-    const size_t most = std::max(4 * NearbyRuns::kUsualCount, trials_.ended() / 2);
-    Robustness found = nearby_.measure(schedule_);
-    while (found.failed < kEnoughFailures && 2 * found.tried <= std::min<size_t>(most, kMostNearby) &&
-           !is_interrupted()) {
-      report("trying more nearby runs");
-      found = nearby_.measure(schedule_, 2 * found.tried);
-    }
-    if (is_interrupted()) {
-      return "";
-    }
-    const std::string fact =
-        fmt::format("It stays in {} of {} nearby runs, which have other seeds.\n", found.failed, found.tried);
-    const std::optional<size_t> seeds = found.seeds_to_meet_it();
-    if (!seeds) {
-      return fact +
-             "So it hangs on exact timing, and no small study would meet it. As a regression test, keep the study "
-             "that found it.\n";
-    }
-    const fs::path script = study_beside(shrinking_.out);
-    const std::string text = fmt::format(
-        "#!/bin/sh\n"
-        "# A regression test. With the bug, {} of {} such runs failed, so this study meets it 99 times in 100.\n"
-        "# Further arguments go to `simclock run`.\n"
-        "exec simclock run \"$(dirname \"$0\")\"/{} --seeds 1..{} --stop-on-failure \"$@\"\n",
-        found.failed, found.tried, records::shell_word(shrinking_.out.filename()), *seeds);
-    write_file_durably_with_mode(script, as_view(text), 0755);
-    return fmt::format("{}For CI, {} runs it with {} seeds.\n{}", fact, records::shell_word(script), *seeds,
-                       describe_other_ends(found.others));
-  }
-
-  static constexpr size_t kMostNearby = 256;
 
   const Shrinking& shrinking_;
-  DrawnRun drawn_;
+  DocumentNode root_;  // With no events.
   Summary summary_;
   Failure failure_;
   Schedule schedule_;
   scenario::Scenario scenario_;
   std::vector<Instant> cues_;
   Trials trials_;
-  NearbyRuns nearby_;
-  std::vector<Schedule> steps_;  // Each that has been the smallest so far.
-  size_t needed_nearby_ = 0;     // How many nearby runs of a step must fail.
-  std::set<uint64_t> rejected_;  // The scenarios that did not fail so, or not in enough of those.
+  std::set<uint64_t> harmless_;  // The scenarios that have been run and did not fail so.
   Commands audits_;
+  size_t runs_ = 0;
   WallTime began_ = WallClock::now();
   WallTime reported_at_ = began_;
 };
 
 }  // namespace
 
+std::string drawn_events(const fs::path& results) {
+  DocumentNode root = read_drawn(results);
+  const bool needs_seed = draws_faults(root);
+  std::erase_if(root.children, [&](const DocumentNode& entry) {
+    return entry.key != "events" && !(needs_seed && entry.key == "fault_seed");
+  });
+  if (records::read_drawn_scenario(results).starts_with(scenario::kFromComposeLine)) {
+    escape_dollars(root);
+  }
+  return scenario::write_scenario(root);
+}
+
 std::string shrink(const Shrinking& shrinking) {
   std::error_code absent;
-  for (const fs::path& file : {shrinking.out, study_beside(shrinking.out)}) {
-    if (fs::exists(fs::symlink_status(file, absent))) {
-      throw InputError(fmt::format("{} is there already; choose another --out", file.string()));
-    }
+  if (fs::exists(fs::symlink_status(shrinking.out, absent))) {
+    throw InputError(fmt::format("{} is there already; choose another --out", shrinking.out.string()));
   }
   if (const fs::path folder = fs::absolute(shrinking.out).parent_path(); !fs::is_directory(folder, absent)) {
     throw InputError(fmt::format("--out: {} is not a folder", folder.string()));

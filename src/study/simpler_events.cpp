@@ -177,7 +177,6 @@ std::vector<Duration> shorter_than(Duration length) {
 Edits shorten_events(const Schedule& schedule, const Scenario&) {
   Edits edits;
   add_retimings(schedule, "for", shorter_than, edits);
-  add_retimings(schedule, "hold", shorter_than, edits);
   return edits;
 }
 

@@ -143,7 +143,7 @@ void Study::join(const fs::path& folder) {
     throw InputError(fmt::format("the study in {} {}, {}", folder.string(), difference, kCannotJoin));
   }
   if (!earlier) {
-    for (const char* name : {"runs.csv", "groups.csv", "report.html", "junit.xml", kInputsFile}) {
+    for (const char* name : {"runs.csv", "report.html", "junit.xml", kInputsFile}) {
       require_free(folder / name);
     }
   }

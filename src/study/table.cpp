@@ -13,7 +13,6 @@
 #include "base/folder_lock.h"
 #include "records/analysis/kept_verdict.h"
 #include "records/analysis/text.h"
-#include "study/groups.h"
 #include "study/old_sums.h"
 #include "study/verdicts.h"
 
@@ -139,37 +138,10 @@ std::vector<StudyTable::Row> without_folders(const StudyTable& table) {
   return rows;
 }
 
-void write_csv(const fs::path& file, const std::vector<StudyTable::Row>& rows) {
-  std::string text;
-  for (const StudyTable::Row& row : rows) {
-    for (const std::string& cell : row) {
-      text += as_number(cell) ? cell : records::csv_field(cell);
-      text += &cell == &row.back() ? '\n' : ',';
-    }
-  }
-  write_file_durably(file, as_view(text));
-}
-
-std::string in_columns(const std::vector<StudyTable::Row>& rows) {
-  std::vector<size_t> widths(rows.front().size());
-  for (const StudyTable::Row& row : rows) {
-    std::ranges::transform(row, widths, widths.begin(),
-                           [](const std::string& cell, size_t width) { return std::max(cell.size(), width); });
-  }
-  std::string text;
-  for (const StudyTable::Row& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column) {
-      text += fmt::format("{:>{}}{}", row[column], widths[column], column + 1 < row.size() ? "  " : "\n");
-    }
-  }
-  return text;
-}
-
-// What the run itself has done stays as its folder says.
-void show_second_look(Json& summary, const SecondLook::Run* judged) {
-  const Json anew = judged == nullptr ? Json::object() : Json::parse(to_json_text(judged->summary));
-  for (const char* key : {"metrics", "checks", "verdict"}) {
-    summary[key] = anew.value(key, Json());
+void append_csv(std::string& text, const StudyTable::Row& row) {
+  for (const std::string& cell : row) {
+    text += as_number(cell) ? cell : records::csv_field(cell);
+    text += &cell == &row.back() ? '\n' : ',';
   }
 }
 
@@ -195,31 +167,26 @@ std::vector<std::string> warnings_of(const fs::path& results) {
 bool is_done(const fs::path& results) {
   Json summary = summary_in(results);
   const Json& checks = summary["checks"];
-  const Json& commands = summary["metric_commands"];
   return summary["status"] == "completed" &&
-         std::all_of(commands.begin(), commands.end(),
-                     [](const Json& each) { return each.contains("has_run") && each["has_run"] == true; }) &&
          std::none_of(checks.begin(), checks.end(), [](const Json& check) { return check.contains("pending"); });
 }
 
-StudyTable tabulate(const Study& study, const fs::path& folder, const SecondLook* second_look) {
-  const std::vector<std::string>& metrics = second_look == nullptr ? study.metrics : second_look->metrics;
-  StudyTable table{.heading = study.keys, .keys = study.keys.size(), .metrics = metrics.size()};
+StudyTable tabulate(const Study& study, const fs::path& folder) {
+  StudyTable table{.heading = study.keys, .keys = study.keys.size(), .metrics = study.metrics.size()};
   for (const auto& [name, place] : kColumns) {
     table.heading.emplace_back(name);
   }
   const std::vector<Point> points = in_order(study);
-  const Verdicts verdicts(study, points, folder, second_look);
+  const Verdicts verdicts(study, points, folder);
   const size_t verdict_column = table.keys + 1;
   table.failures = verdicts.failures();
-  table.junit = verdicts.junit();
   table.unjudged = verdicts.unjudged();
   table.open_shortfall = verdicts.open_shortfall();
   table.has_checks = verdicts.has_checks();
   if (table.has_checks) {
     table.heading.insert(table.heading.begin() + verdict_column, {"verdict", "failed_checks"});
   }
-  for (const std::string& metric : metrics) {
+  for (const std::string& metric : study.metrics) {
     const bool is_taken =
         metric == kFolderColumn || metric == kMissedColumn || std::ranges::count(table.heading, metric) > 0;
     table.heading.push_back(is_taken ? "metrics." + metric : metric);
@@ -230,11 +197,6 @@ StudyTable tabulate(const Study& study, const fs::path& folder, const SecondLook
       continue;
     }
     Json summary = summary_in(folder / study.name_of(point));
-    if (second_look != nullptr) {
-      const SecondLook::Run* judged = second_look->find(study.name_of(point));
-      show_second_look(summary, judged);
-      table.other_metrics[study.name_of(point)] = judged == nullptr ? std::vector<scenario::Metric>{} : judged->metrics;
-    }
     if (summary["ended"] == true && !study.has_made(point, cell_for(summary["study_mark"]))) {
       summary = {{"status", "failed"}, {"verdict", "failed"}};
     }
@@ -246,7 +208,7 @@ StudyTable tabulate(const Study& study, const fs::path& folder, const SecondLook
       row.insert(row.begin() + verdict_column, {cell_for(summary["verdict"]), failed_checks(summary)});
     }
     const auto computed = sums_of(study, point, folder);
-    for (const std::string& metric : metrics) {
+    for (const std::string& metric : study.metrics) {
       const Json& figure = summary["metrics"][metric];
       const auto kept = std::ranges::find_if(
           computed, [&](const auto& sum) { return sum.first == metric && figure == sum.second.figure; });
@@ -260,29 +222,43 @@ StudyTable tabulate(const Study& study, const fs::path& folder, const SecondLook
     const bool is_inconclusive = table.has_checks && row[verdict_column] == "inconclusive";
     return std::tuple(!has_failed, !is_inconclusive, table.has_checks ? std::string_view(row[verdict_column + 1]) : "");
   });
-  table.groups = group_runs(table, points);
   return table;
 }
 
 std::string aligned(const StudyTable& table) {
-  const std::vector<StudyTable::Row> means = rows_of_means(table);
-  return in_columns(without_folders(table)) +
-         (means.empty() ? "" : "\nMeans over the seeds, with their 95% intervals:\n" + in_columns(means));
+  const std::vector<StudyTable::Row> rows = without_folders(table);
+  std::vector<size_t> widths(rows.front().size());
+  for (const StudyTable::Row& row : rows) {
+    std::ranges::transform(row, widths, widths.begin(),
+                           [](const std::string& cell, size_t width) { return std::max(cell.size(), width); });
+  }
+  std::string text;
+  for (const StudyTable::Row& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      text += fmt::format("{:>{}}{}", row[column], widths[column], column + 1 < row.size() ? "  " : "\n");
+    }
+  }
+  return text;
 }
 
-fs::path write_tables(const Study& study, const StudyTable& table, const fs::path& folder, fs::path out) {
-  out = out.empty() ? folder : out;
+fs::path write_tables(const Study& study, const StudyTable& table, const fs::path& folder) {
   // Two commands would each rename the other's unfinished files.
-  const auto turn = FolderLock::take_turn(out);
-  std::vector<StudyTable::Row> runs{table.heading};
-  runs.insert(runs.end(), table.rows.begin(), table.rows.end());
-  write_csv(out / "runs.csv", runs);
-  if (study.varies_only_the_seed()) {
-    write_csv(out / "seeds.csv", without_folders(table));
+  const auto turn = FolderLock::take_turn(folder);
+  std::string runs;
+  append_csv(runs, table.heading);
+  for (const StudyTable::Row& row : table.rows) {
+    append_csv(runs, row);
   }
-  write_csv(out / "groups.csv", rows_of_groups(table));
-  write_file_durably(out / "junit.xml", as_view(table.junit));
-  return report::write_study_report(table, folder, out);
+  write_file_durably(folder / "runs.csv", as_view(runs));
+  if (study.varies_only_the_seed()) {
+    std::string seeds;
+    for (const StudyTable::Row& row : without_folders(table)) {
+      append_csv(seeds, row);
+    }
+    write_file_durably(folder / "seeds.csv", as_view(seeds));
+  }
+  write_file_durably(folder / "junit.xml", as_view(Verdicts(study, in_order(study), folder).junit()));
+  return report::write_study_report(table, folder);
 }
 
 }  // namespace simclock::study

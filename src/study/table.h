@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "report/study_report.h"
-#include "study/second_look.h"
 #include "study/study.h"
 
 namespace simclock::study {
@@ -20,19 +19,18 @@ std::string reason_of(const std::filesystem::path& results);
 std::string verdict_of(const std::filesystem::path& results);
 std::vector<std::string> warnings_of(const std::filesystem::path& results);
 
-// Whether it has completed, and all its commands have run.
+// Whether it has completed, and all its checks have been made.
 bool is_done(const std::filesystem::path& results);
 
 // A row for each run that has begun, from its summary.json, in order of the varied keys. Failures come first.
-report::StudyTable tabulate(const Study& study, const std::filesystem::path& folder,
-                            const SecondLook* second_look = nullptr);
+report::StudyTable tabulate(const Study& study, const std::filesystem::path& folder);
 
-// For a terminal: the runs, and then the means if there are seeds to take them over.
+// For a terminal.
 std::string aligned(const report::StudyTable& table);
 
-// Writes runs.csv, groups.csv, junit.xml and report.html, and seeds.csv if only the seed varies. They go to `out`, or
-// else beside the runs. Returns the page's path.
+// Writes runs.csv and report.html, junit.xml if there are checks, and seeds.csv if only the seed varies. Returns the
+// page's path.
 std::filesystem::path write_tables(const Study& study, const report::StudyTable& table,
-                                   const std::filesystem::path& folder, std::filesystem::path out = {});
+                                   const std::filesystem::path& folder);
 
 }  // namespace simclock::study

@@ -35,11 +35,10 @@ void try_to_remove(const fs::path& folder) try { records::remove_tree(folder); }
 
 }  // namespace
 
-Trials::Trials(uint64_t guests, Limits limits)
-    : interrupts_(std::move(limits.interrupts)),
+Trials::Trials(uint64_t guests, uint32_t cores, std::function<int()> interrupts)
+    : interrupts_(std::move(interrupts)),
       folder_(make_scratch_folder()),
-      lanes_(lanes_on_this_machine({.guests = guests, .cores = limits.cores}, limits.jobs > 0 ? limits.jobs : SIZE_MAX,
-                                   folder_)) {
+      lanes_(lanes_on_this_machine({.guests = guests, .cores = cores}, SIZE_MAX, folder_)) {
   // So that the agents and workers of a trial that is abandoned can be waited for.
   prctl(PR_SET_CHILD_SUBREAPER, 1);
 }
@@ -53,20 +52,17 @@ Trials::~Trials() {
   try_to_remove(folder_);
 }
 
-void Trials::start(size_t number, const Plan& plan, std::optional<Instant> until) {
+void Trials::start(size_t number, const std::string& scenario, std::optional<Instant> until) {
   Trial trial{number, folder_ / std::to_string(started_++), lanes_->open({}, {}, 1)};
   fs::create_directory(trial.folder);
-  std::vector<std::string> command{fs::read_symlink("/proc/self/exe")};
-  std::ranges::copy(plan.words, std::back_inserter(command));
-  if (!plan.scenario.empty()) {
-    replace_file(command.emplace_back(trial.folder / "scenario.yaml"), as_view(plan.scenario));
-  }
-  command.insert(command.end(), {until ? "--save" : "--out", trial.folder / "results"});
+  replace_file(trial.folder / "scenario.yaml", as_view(scenario));
+  std::vector<std::string> command{fs::read_symlink("/proc/self/exe"), "run", trial.folder / "scenario.yaml",
+                                   until ? "--save" : "--out", trial.folder / "results"};
   std::ranges::copy(trial.lane->arguments, std::back_inserter(command));
   if (until) {
     command.push_back(fmt::format("--until={}ns", to_ns(*until)));
   }
-  if (!warm_state_.empty() && !plan.is_cold) {
+  if (!warm_state_.empty()) {
     command.push_back("--warm-up=" + warm_state_.string());
   }
   const auto nothing = FileDescriptor::open("/dev/null", O_RDONLY);
@@ -93,8 +89,8 @@ std::optional<size_t> Trials::find_first(const Search& search) {
   size_t found = search.count;
   for (size_t next = 0; (next < found || !running_.empty()) && interrupts_() == 0;) {
     for (; next < found && running_.size() < most_at_once(); ++next) {
-      if (const auto plan = search.plan(next)) {
-        start(next, *plan);
+      if (const auto scenario = search.scenario(next)) {
+        start(next, *scenario);
       }
     }
     const pid_t pid = waitpid(-1, nullptr, WNOHANG);
@@ -109,7 +105,6 @@ std::optional<size_t> Trials::find_first(const Search& search) {
     if (!summary || !summary->ended || cluster::has_pending_checks(*summary)) {
       throw std::runtime_error("a run did not reach its end:\n" + read_file(trial.folder / "log"));
     }
-    ++ended_;
     if (search.is_sought(trial.number, *summary)) {
       abandon(found = trial.number);
     }
@@ -119,15 +114,8 @@ std::optional<size_t> Trials::find_first(const Search& search) {
   return found < search.count ? std::optional(found) : std::nullopt;
 }
 
-void Trials::cool_down() {
-  if (!warm_state_.empty()) {
-    try_to_remove(std::exchange(warm_state_, {}));
-  }
-  warm_until_ = kStart;
-}
-
-void Trials::warm_up(const Plan& plan, Instant until) {
-  start(0, plan, until);
+void Trials::warm_up(const std::string& scenario, Instant until) {
+  start(0, scenario, until);
   int status = 0;
   while (waitpid(running_.back().pid, &status, WNOHANG) == 0) {
     if (interrupts_() > 0) {

@@ -17,36 +17,24 @@ namespace simclock::study {
 // Runs scenarios on this machine, side by side, only to see how they end. It keeps nothing of them.
 class Trials {
  public:
-  struct Limits {
-    uint32_t cores = 0;               // For each run, if given.
-    uint32_t jobs = 0;                // The most at once, if given.
-    std::function<int()> interrupts;  // How often the user has asked to stop.
-  };
-  Trials(uint64_t guests, Limits limits);
+  // `cores` is for each run, or 0. `interrupts` is how often the user has asked to stop.
+  Trials(uint64_t guests, uint32_t cores, std::function<int()> interrupts);
   Trials(const Trials&) = delete;
   ~Trials();
 
-  struct Plan {
-    std::vector<std::string> words{"run"};  // The command.
-    std::string scenario;                   // If it has any text, a file of that follows them.
-    bool is_cold = false;                   // No warm-up could serve it.
-  };
   struct Search {
     size_t count = 0;
-    std::function<std::optional<Plan>(size_t)> plan;  // Nothing to leave that one out.
+    std::function<std::optional<std::string>(size_t)> scenario;  // Nothing to leave that one out.
     std::function<bool(size_t, const cluster::Summary&)> is_sought;
   };
   // The first in their order that is sought, so the answer does not depend on which ends first. Nothing too if it is
   // interrupted. Throws std::runtime_error if a run stops for a reason that is not the experiment's.
   std::optional<size_t> find_first(const Search& search);
 
-  // Later trials go on from this one's state at that instant, if they can.
-  void warm_up(const Plan& plan, Instant until);
-  // Later trials begin at time 0.
-  void cool_down();
+  // Later trials go on from this scenario's state at that instant, if they can.
+  void warm_up(const std::string& scenario, Instant until);
 
   [[nodiscard]] size_t most_at_once() const { return lanes_->most_at_once(); }
-  [[nodiscard]] size_t ended() const { return ended_; }
   [[nodiscard]] Instant warm_until() const { return warm_until_; }
 
  private:
@@ -57,7 +45,7 @@ class Trials {
     pid_t pid = 0;
   };
 
-  void start(size_t number, const Plan& plan, std::optional<Instant> until = std::nullopt);
+  void start(size_t number, const std::string& scenario, std::optional<Instant> until = std::nullopt);
   // Those from that number on.
   void abandon(size_t number);
 
@@ -66,7 +54,6 @@ class Trials {
   std::unique_ptr<Lanes> lanes_;
   std::list<Trial> running_;
   size_t started_ = 0;
-  size_t ended_ = 0;
   std::filesystem::path warm_state_;
   Instant warm_until_;
 };

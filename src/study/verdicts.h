@@ -7,7 +7,6 @@
 
 #include "cluster/results/documents.h"
 #include "report/study_report.h"
-#include "study/second_look.h"
 #include "study/study.h"
 
 namespace simclock::study {
@@ -16,8 +15,7 @@ namespace simclock::study {
 class Verdicts {
  public:
   // Reads the summaries of those that have begun, in this order.
-  Verdicts(const Study& study, const std::vector<Point>& points, const std::filesystem::path& folder,
-           const SecondLook* second_look = nullptr);
+  Verdicts(const Study& study, const std::vector<Point>& points, const std::filesystem::path& folder);
 
   [[nodiscard]] bool has_checks() const { return !checks_.empty(); }
   [[nodiscard]] size_t unjudged() const { return completion_.unjudged.size(); }

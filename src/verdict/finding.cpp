@@ -4,10 +4,8 @@
 
 namespace simclock::verdict {
 
-Finding pending(Checker checker, std::optional<Bounds> bounds) {
-  return {.detail = "its command has not been run; `simclock resume` runs it",
-          .pending = std::move(checker),
-          .bounds = std::move(bounds)};
+Finding pending(Checker checker) {
+  return {.detail = "its command has not been run; `simclock resume` runs it", .pending = std::move(checker)};
 }
 
 std::vector<std::string> ways_of_failing(const Finding& finding) {

@@ -16,18 +16,11 @@ constexpr const char* name_of(Outcome outcome) {
   return outcome == Outcome::kPassed ? "passed" : outcome == Outcome::kFailed ? "failed" : "inconclusive";
 }
 
-// The command of a check or a metric.
+// A check's command.
 struct Checker {
   std::vector<std::string> command;
   std::string folder;
   int64_t timeout_ns = 0;
-};
-
-// What a check asks of a metric.
-struct Bounds {
-  std::string metric;
-  std::string at_least;  // As written, so that no digit is lost. Empty for no bound.
-  std::string at_most;
 };
 
 // Ways of failing that say nothing of the system under test.
@@ -43,13 +36,12 @@ struct Finding {
   std::optional<records::Assertions> assertions;
   std::optional<Checker> pending;  // It has yet to run, and the check counts as failed until then.
   std::optional<Checker> made_by;  // The same, once it has run.
-  std::optional<Bounds> bounds;    // If that command is a metric's, whose figure decides.
   bool is_converted = false;       // Its `way` was read from an earlier release's words, whose summary stays as it was.
 
   [[nodiscard]] bool has_passed() const { return outcome == Outcome::kPassed && !pending; }
 };
 
-Finding pending(Checker checker, std::optional<Bounds> bounds = std::nullopt);
+Finding pending(Checker checker);
 
 // Which bound a failed check broke, how its command ended, or which assertions did not hold. The gravest comes first.
 std::vector<std::string> ways_of_failing(const Finding& finding);

@@ -27,7 +27,6 @@ class Hearing {
   // The same, of reporters whose files an event may have taken. For a check that reads those.
   [[nodiscard]] std::optional<std::string> find_undone(const scenario::Cast& cast) const;
   [[nodiscard]] bool is_heard(scenario::ProcessId id) const;
-  [[nodiscard]] bool has_any_career() const { return !careers_.empty(); }
 
  private:
   using Stage = events::StageNote::Stage;

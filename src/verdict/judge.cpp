@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "records/analysis/metrics_of_files.h"
+#include "base/utf8.h"
 
 namespace simclock::verdict {
 namespace {
@@ -16,14 +16,14 @@ Finding inconclusive(std::string why) { return {Outcome::kInconclusive, std::mov
 // A figure beside a check's bounds.
 class Comparison {
  public:
-  Comparison(const Bounds& bounds, std::string subject, long double value, bool is_final = false)
-      : bounds_(&bounds), subject_(std::move(subject)), value_(value), is_final_(is_final) {}
+  Comparison(const scenario::Check& check, std::string subject, long double value, bool is_final = false)
+      : check_(&check), subject_(std::move(subject)), value_(value), is_final_(is_final) {}
 
   // It is one process's own, and that process has been heard.
   [[nodiscard]] bool is_final() const { return is_final_; }
 
-  [[nodiscard]] bool is_too_low() const { return !bounds_->at_least.empty() && value_ < bound(bounds_->at_least); }
-  [[nodiscard]] bool is_too_high() const { return !bounds_->at_most.empty() && value_ > bound(bounds_->at_most); }
+  [[nodiscard]] bool is_too_low() const { return !check_->at_least.empty() && value_ < bound(check_->at_least); }
+  [[nodiscard]] bool is_too_high() const { return !check_->at_most.empty() && value_ > bound(check_->at_most); }
   [[nodiscard]] bool holds() const { return !std::isnan(value_) && !is_too_low() && !is_too_high(); }
 
   [[nodiscard]] Finding finding() const {
@@ -35,7 +35,7 @@ class Comparison {
     if (holds()) {
       return {Outcome::kPassed, fact};
     }
-    const std::string way = is_too_low() ? "at least " + bounds_->at_least : "at most " + bounds_->at_most;
+    const std::string way = is_too_low() ? "at least " + check_->at_least : "at most " + check_->at_most;
     return {Outcome::kFailed, fmt::format("{}, and must be {}", fact, way), way};
   }
 
@@ -45,7 +45,7 @@ class Comparison {
     return is_large() ? std::strtold(text.c_str(), nullptr) : std::strtod(text.c_str(), nullptr);
   }
 
-  const Bounds* bounds_;
+  const scenario::Check* check_;
   std::string subject_;
   long double value_;
   bool is_final_;
@@ -91,24 +91,13 @@ bool is_past_mending(const Comparison& broken, Reduction reduction, const record
 
 }  // namespace
 
-Finding compare(const Bounds& bounds, long double figure) {
-  return Comparison(bounds, bounds.metric, figure).finding();
-}
-
-Judge::Judge(const scenario::Scenario& scenario, const std::filesystem::path& results, std::set<GuestId> finished,
-             std::optional<records::Measurements> measured)
-    : scenario_(scenario),
-      run_(results),
-      finished_(std::move(finished)),
-      hearing_(run_, scenario),
-      measured_(std::move(measured)) {}
+Judge::Judge(const scenario::Scenario& scenario, const std::filesystem::path& results, std::set<GuestId> finished)
+    : scenario_(scenario), run_(results), finished_(std::move(finished)), hearing_(run_, scenario) {}
 
 Finding Judge::make(const scenario::Check& check) {
   const scenario::Cast cast = scenario::cast_of(check, scenario_.metrics, scenario_.guests);
   auto unheard = hearing_.find_unheard(cast);
-  const bool reads_files = check.kind == scenario::Check::Kind::kCommand ||
-                           (check.kind == scenario::Check::Kind::kMetric && !metric_of(check).reads_output());
-  if (!unheard && reads_files) {
+  if (!unheard && check.kind == scenario::Check::Kind::kCommand) {
     unheard = hearing_.find_undone(cast);
   }
   switch (check.kind) {
@@ -128,11 +117,17 @@ std::optional<std::string> Judge::find_left_out_file(const scenario::Check& chec
   if (!left_out_) {
     left_out_ = find_left_out(records::FileChoice(run_.folder, run_.manifest, records::keeps_of(scenario_)));
   }
-  return find_file_that_stayed(run_, *left_out_, check.from, "check");
-}
-
-const scenario::Metric& Judge::metric_of(const scenario::Check& check) const {
-  return *std::ranges::find(scenario_.metrics, check.metric, &scenario::Metric::name);
+  for (const auto& [guest, left] : *left_out_) {
+    if (check.from.empty() || std::ranges::count(check.from, guest) > 0) {
+      return fmt::format(
+          "its command would not find {0}'s file {1}{2}, which stayed on the hosts. Say with {0}'s `keep` which files "
+          "the "
+          "command needs, or with the check's `from` whose",
+          run_.name_of(guest), valid_utf8(left.largest.front().first),
+          left.files > 1 ? fmt::format(" and {} more", left.files - 1) : "");
+    }
+  }
+  return std::nullopt;
 }
 
 Finding Judge::check_metric(const scenario::Check& check, const std::optional<std::string>& unheard) {
@@ -140,28 +135,20 @@ Finding Judge::check_metric(const scenario::Check& check, const std::optional<st
     measured_ = records::measure(scenario_.metrics, run_.folder, finished_);
   }
   const std::string& name = check.metric;
-  const scenario::Metric& metric = metric_of(check);
+  const scenario::Metric& metric = *std::ranges::find(scenario_.metrics, name, &scenario::Metric::name);
   const records::Basis& basis = measured_->bases.at(name);
-  const Bounds bounds{name, check.at_least, check.at_most};
-  const std::optional<std::string> gap = unheard || basis.omission.empty() ? unheard : basis.omission;
-  // A program may write a file anew, so no figure from one is past mending.
-  if (gap && !metric.reads_output()) {
-    return inconclusive(*gap);
-  }
-  if (metric.is_of_command()) {
-    return pending({metric.command.words, metric.command.folder, metric.command.timeout.count()}, bounds);
-  }
   std::vector<Comparison> figures{
-      {bounds, name, measured_->wholes.contains(name) ? measured_->wholes.at(name) : measured_->figures.at(name)}};
+      {check, name, measured_->wholes.contains(name) ? measured_->wholes.at(name) : measured_->figures.at(name)}};
   for (const auto& [writer, own] : basis.own_figures) {
     if (!is_repeated_command(writer, scenario_, metric.reduction, basis)) {
-      figures.emplace_back(bounds, name + " of " + run_.name_of(writer.first), own.value,
+      figures.emplace_back(check, name + " of " + run_.name_of(writer.first), own.value,
                            hearing_.is_heard({writer.first, writer.second}));
     }
   }
   if (basis.with_later_numbers) {
-    figures.emplace_back(bounds, name + ", with the later matches in its lines,", *basis.with_later_numbers);
+    figures.emplace_back(check, name + ", with the later matches in its lines,", *basis.with_later_numbers);
   }
+  const std::optional<std::string> gap = unheard || basis.omission.empty() ? unheard : basis.omission;
   for (const Comparison& figure : figures) {
     if (!figure.holds() && (!gap || is_past_mending(figure, metric.reduction, basis))) {
       return figure.finding();
@@ -174,7 +161,7 @@ Finding Judge::check_metric(const scenario::Check& check, const std::optional<st
     return inconclusive(*gap);
   }
   for (const auto& number : {basis.least, basis.most}) {
-    if (keeps_one_number(metric.reduction) && !Comparison(bounds, name, number->value).holds()) {
+    if (keeps_one_number(metric.reduction) && !Comparison(check, name, number->value).holds()) {
       return inconclusive(fmt::format(
           "{} also printed {} for the metric {}, which its `reduce` hides. Give the metric `reduce: max`, `min` or "
           "`sum`, or a `match` that only the final line meets",

@@ -13,7 +13,6 @@ SIMCLOCK_JSON_KEYS(Assertion, kind, place, reached, held, violation, message, id
 namespace simclock::verdict {
 
 SIMCLOCK_JSON_KEYS(Checker, command, folder, timeout_ns)
-SIMCLOCK_JSON_KEYS(Bounds, metric, at_least, at_most)
 
 void to_json(nlohmann::json& json, const Finding& check) {
   json = {{"passed", check.outcome == Outcome::kPassed}, {"detail", check.detail}};
@@ -32,9 +31,6 @@ void to_json(nlohmann::json& json, const Finding& check) {
   if (check.made_by) {
     json["made_by"] = *check.made_by;
   }
-  if (check.bounds) {
-    json["bounds"] = *check.bounds;
-  }
 }
 void from_json(const nlohmann::json& json, Finding& check) {
   const Outcome otherwise = json.value("inconclusive", false) ? Outcome::kInconclusive : Outcome::kFailed;
@@ -48,9 +44,6 @@ void from_json(const nlohmann::json& json, Finding& check) {
   if (json.contains("made_by")) {
     from_json(json["made_by"], check.made_by.emplace(Checker{}));
   }
-  if (json.contains("bounds")) {
-    from_json(json["bounds"], check.bounds.emplace(Bounds{}));
-  }
   if (!json.contains("way")) {
     convert_earlier(check);
   }
@@ -62,7 +55,6 @@ namespace simclock::cluster {
 
 bool has_passed(const Summary& summary) {
   return summary.status == "completed" &&
-         std::ranges::all_of(summary.metric_commands, [](const auto& each) { return each.second.has_run; }) &&
          std::ranges::all_of(summary.checks, [](const auto& check) { return check.second.has_passed(); });
 }
 
@@ -109,15 +101,14 @@ NLOHMANN_JSON_SERIALIZE_ENUM(FailureCause, {{FailureCause::kOther, "other"},
 SIMCLOCK_JSON_KEYS(Summary::Packets, sent, delivered, dropped)
 SIMCLOCK_JSON_KEYS(Summary::Range, min, max)
 SIMCLOCK_JSON_KEYS(Summary::Tcp, retransmits, timeouts)
-SIMCLOCK_JSON_KEYS(Summary::MetricCommand, command, has_run, warning)
 SIMCLOCK_JSON_KEYS(Summary::Flip, at_ns, guest, file, offset, bit)
 SIMCLOCK_JSON_KEYS(Summary::Recovery, lost, cause, at_ns, resumed_from_ns, wall_seconds, guests_repeated)
 SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_seconds, slowdown, guests, routers,
                    hosts, packets, lateness_ns, tcp, messages_between_hosts, saved_until_ns, copies,
-                   machines_with_copies, recoveries, warnings, rechecked, metrics, metric_commands, events, corrupted,
-                   missed_events, events_after_end, ended, duration_ns, checkpoint_ns, epoch, build, cluster_file,
-                   detached, coordinator, verdict, checks, holds_state, state_folder, cluster_file_is_hint, cause,
-                   study_mark, discarded)
+                   machines_with_copies, recoveries, warnings, rechecked, metrics, events, corrupted, missed_events,
+                   events_after_end, ended, duration_ns, checkpoint_ns, epoch, build, cluster_file, detached,
+                   coordinator, verdict, checks, holds_state, state_folder, cluster_file_is_hint, cause, study_mark,
+                   discarded)
 SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid, rack, added)
 SIMCLOCK_JSON_KEYS(WallTimeUse, by_cause, by_guest)
 SIMCLOCK_JSON_KEYS(HostTime, workers, busy, cores)
@@ -167,9 +158,6 @@ std::string to_json_text(const Document& document, int indent) {
     }
     if (document.rechecked.empty()) {
       json.erase("rechecked");
-    }
-    if (document.metric_commands.empty()) {
-      json.erase("metric_commands");
     }
     if (document.state_folder.empty()) {
       json.erase("state_folder");

@@ -35,13 +35,6 @@ struct Summary {
   struct Figure {
     double value = 0;
     std::optional<long double> whole;  // The same with every digit, if it is a whole number of 54 to 64 bits.
-
-    [[nodiscard]] long double exact() const { return whole.value_or(value); }
-  };
-  struct MetricCommand {
-    verdict::Checker command;
-    bool has_run = false;
-    std::string warning;  // Among the summary's, if it has given no figure.
   };
   struct Event {
     int64_t at_ns = 0;
@@ -87,7 +80,6 @@ struct Summary {
   std::vector<std::string> warnings;
   std::vector<std::string> rechecked;  // Those that hold only until `collect` looks again. Left out if empty.
   std::map<std::string, Figure> metrics;
-  std::map<std::string, MetricCommand> metric_commands;  // Left out if empty.
   std::string verdict;  // Both are left out unless the scenario has checks, and the run has completed or failed.
   std::map<std::string, verdict::Finding> checks;
   std::vector<Event> events;
@@ -117,7 +109,7 @@ struct Summary {
   std::vector<std::string> missing_files;
 };
 
-// The one test of success: the run has completed, its commands have run, and each of its checks has passed.
+// The one test of success: the run has completed, and each of its checks has been made and has passed.
 bool has_passed(const Summary& summary);
 std::string verdict_of(const Summary& summary);
 

@@ -18,12 +18,6 @@ GuestLoop::GuestLoop(GuestId id, machine::Machine& machine)
   }
 }
 
-void GuestLoop::foresee() {
-  supervisor_.foresee();
-  kernel_.files().core_dumps().foresee();
-  snapshot_due_ = kernel_.files().core_dumps().snapshot_due();
-}
-
 Instant GuestLoop::deliver(Instant due, ByteView packet) {
   due = std::max(due, kernel_.now() + 1ns);
   inbox_.push(due, packet);

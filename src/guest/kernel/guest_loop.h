@@ -20,9 +20,6 @@ class GuestLoop {
  public:
   GuestLoop(GuestId id, machine::Machine& machine);
 
-  // After a restore, which may be under other events to come, and another `core_at`.
-  void foresee();
-
   // As Guest::deliver.
   Instant deliver(Instant due, ByteView packet);
 

@@ -51,6 +51,12 @@ bool must_leave_at_its_stop(const scenario::Process& spec) {
   return spec.expect.kind == scenario::Expectation::Kind::kRunning && spec.expect.excused_by_stop;
 }
 
+// A run that goes on from this one's state may add checks.
+bool may_be_checked() {
+  const scenario::Scenario& scenario = guest::world().scenario();
+  return !scenario.checks.empty() || scenario.may_branch;
+}
+
 // Cues may fall in any order, and a clock never goes back.
 bool is_clock_ahead_of(const scenario::GuestEvent& set, const events::Timeline& timeline, GuestId guest) {
   const scenario::Scenario& scenario = guest::world().scenario();
@@ -268,7 +274,7 @@ void Services::suspect_execs(size_t process) {
 void Services::note_undone(size_t process, std::optional<Instant> made_at) {
   const scenario::Process& spec = spec_of(process);
   const bool is_server = spec.expect.kind == scenario::Expectation::Kind::kRunning && spec.done.empty();
-  if (!is_server && process != check_ && !spec.is_carrier()) {
+  if (may_be_checked() && !is_server && process != check_ && !spec.is_carrier()) {
     init_.note(events::UndoneNote{static_cast<uint32_t>(process), made_at}.text());
   }
 }
@@ -450,9 +456,10 @@ bool Services::is_excused(const Service& service, int status) const {
          (status == 0 ? std::ranges::any_of(kRequestsToLeave, was_sent) : was_sent(fatal_signal(status)));
 }
 
-// With no checks too, since `judge` may bring some later.
 void Services::note_stage(size_t process, Stage stage) {
-  init_.note(events::StageNote{static_cast<uint32_t>(process), stage}.text());
+  if (may_be_checked()) {
+    init_.note(events::StageNote{static_cast<uint32_t>(process), stage}.text());
+  }
 }
 
 Stage Services::stage_at_exit(size_t process, int status, bool is_own_doing) const {
@@ -493,10 +500,6 @@ void Services::on_exit(size_t process, int status) {
   }
   if (process == tester_) {
     return keep_tester(init_.now() + kBetweenLooksAtTheDying);
-  }
-  if (spec.role == Role::kLook) {
-    init_.note(events::LookNote{status}.text());
-    return init_.fail("the command has ended");  // Nothing after that is of use, and a failure ends the run.
   }
   has_one_died_ |= fatal_signal(status) != 0;
   const bool is_own_doing = !is_excused(service, status);

@@ -5,7 +5,6 @@
 
 #include <array>
 #include <cmath>
-#include <functional>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <sstream>
@@ -143,24 +142,6 @@ void add(Assertions& all, const Assertion& one) {
   known->held |= one.held;
 }
 
-void for_each_assertion(const SavedRun& run, const std::vector<GuestId>& guests,
-                        const std::function<void(const Line&, const Assertion&)>& visit) {
-  LineCollector collector(guests);
-  read_outputs(run, collector);
-  for (const Line& line : std::move(collector).lines()) {
-    const std::string occasion = fmt::format("on {} at {} s", run.name_of(line.guest), seconds_text(line.at));
-    try {
-      for (const Json& report : reports_in(line.text)) {
-        if (report.contains("antithesis_assert")) {
-          visit(line, assertion_in(report["antithesis_assert"], occasion));
-        }
-      }
-    } catch (const std::exception& error) {
-      throw std::runtime_error(fmt::format("what the SDK wrote {} cannot be read: {:.200}", occasion, error.what()));
-    }
-  }
-}
-
 }  // namespace
 
 void add(Assertions& all, const Assertions& more) {
@@ -193,19 +174,22 @@ std::vector<std::string> shortfalls(const Assertions& assertions) {
 }
 
 Assertions read_assertions(const SavedRun& run, const std::vector<GuestId>& guests) {
+  LineCollector collector(guests);
+  read_outputs(run, collector);
   Assertions assertions;
-  for_each_assertion(run, guests, [&](const Line&, const Assertion& one) { add(assertions, one); });
-  return assertions;
-}
-
-std::optional<BrokenAssertion> first_broken_assertion(const SavedRun& run, const std::vector<GuestId>& guests) {
-  std::optional<BrokenAssertion> first;
-  for_each_assertion(run, guests, [&](const Line& line, const Assertion& one) {
-    if (!first && !one.violation.empty()) {
-      first = {line.at, line.guest, describe(one, one.kind == "Unreachable" ? "reached" : "false")};
+  for (const auto& [at, guest, text] : std::move(collector).lines()) {
+    const std::string occasion = fmt::format("on {} at {} s", run.name_of(guest), seconds_text(at));
+    try {
+      for (const Json& report : reports_in(text)) {
+        if (report.contains("antithesis_assert")) {
+          add(assertions, assertion_in(report["antithesis_assert"], occasion));
+        }
+      }
+    } catch (const std::exception& error) {
+      throw std::runtime_error(fmt::format("what the SDK wrote {} cannot be read: {:.200}", occasion, error.what()));
     }
-  });
-  return first;
+  }
+  return assertions;
 }
 
 }  // namespace simclock::records

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/packet.h"
-#include "base/time.h"
 
 namespace simclock::records {
 
@@ -36,14 +35,7 @@ std::vector<std::string> violations(const Assertions& assertions);
 // And those that still lack an outcome, which another run could supply.
 std::vector<std::string> shortfalls(const Assertions& assertions);
 
-struct BrokenAssertion {
-  Instant at;
-  GuestId guest = 0;
-  std::string text;
-};
-
-// Both throw std::runtime_error for a byte that cannot be read, since it might have told of a violation.
+// Throws std::runtime_error for a byte that cannot be read, since it might have told of a violation.
 Assertions read_assertions(const SavedRun& run, const std::vector<GuestId>& guests);
-std::optional<BrokenAssertion> first_broken_assertion(const SavedRun& run, const std::vector<GuestId>& guests);
 
 }  // namespace simclock::records

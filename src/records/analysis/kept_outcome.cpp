@@ -9,18 +9,9 @@ std::filesystem::path path_in(const std::filesystem::path& results) { return rec
 
 }  // namespace
 
-void keep_outcome(const std::filesystem::path& results, const std::string& summary_text,
-                  const std::set<GuestId>& finished) {
+void keep_outcome(const std::filesystem::path& results, const std::string& summary_text) {
   const Json summary = Json::parse(summary_text);
-  write_json_file(path_in(results),
-                  {{"status", summary.at("status")}, {"tcp", summary.at("tcp")}, {"finished", finished}},
-                  write_file_durably);
-}
-
-std::set<GuestId> finished_guests_kept(const std::filesystem::path& results) {
-  const auto interpret = [](const Json& json) { return json.value("finished", std::set<GuestId>{}); };
-  return std::filesystem::exists(path_in(results)) ? read_json_file(path_in(results), std::nullopt, interpret)
-                                                   : std::set<GuestId>{};
+  write_json_file(path_in(results), {{"status", summary.at("status")}, {"tcp", summary.at("tcp")}}, write_file_durably);
 }
 
 std::optional<std::string> find_other_outcome(const std::filesystem::path& results) {

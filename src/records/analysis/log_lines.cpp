@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "events/timeline.h"
-#include "records/analysis/event_lines.h"
 #include "records/analysis/past_events.h"
 #include "records/analysis/summary.h"
 #include "records/analysis/text.h"
@@ -19,12 +18,10 @@ namespace {
 constexpr size_t kBytesInWrite = 1 << 16;
 constexpr size_t kStreams = 3;
 constexpr auto kPollPeriod = 100ms;
-// The events of a run that is going on are worked out from its start each time.
-constexpr int kRestPerCatchingUp = 4;
 // Every usual buffer's size is a multiple of this.
 constexpr size_t kLeastBuffer = 512;
 
-using LineEnding = LogLines::Ending;
+using Ending = LogLines::Ending;
 
 std::filesystem::path file_of(const SavedRun& run, GuestId guest, guest::OutputStream stream) {
   return guest_folder(run.folder, run.name_of(guest)) / name_of(stream);
@@ -74,7 +71,7 @@ class LogMerger::BreakFinder final : public RecordVisitor {
     auto& breaks = merger_.open_[writers_.index_of(guest, output)].breaks;
     undecided_.erase(writers_.index_of(guest, output));
     if (output.text.empty()) {
-      breaks[stream.bytes] = LineEnding::kCut;
+      breaks[stream.bytes] = Ending::kCut;
       stream.next_kill = output.at;
       return;
     }
@@ -85,7 +82,7 @@ class LogMerger::BreakFinder final : public RecordVisitor {
     stream = {stream.bytes + output.text.size(), kill == kills_[guest].end() ? kNever : *kill};
     if (!as_text(output.text).ends_with('\n')) {
       const bool is_cut = stream.next_kill != kNever || output.text.size() % kLeastBuffer == 0;
-      breaks[stream.bytes] = is_cut ? LineEnding::kCut : LineEnding::kEndOfOutput;
+      breaks[stream.bytes] = is_cut ? Ending::kCut : Ending::kEndOfOutput;
       if (output.at < merger_.filter_.until) {
         undecided_.insert(writers_.index_of(guest, output));
       }
@@ -171,7 +168,7 @@ void LogMerger::advance(const RecordsManifest& manifest) {
 void LogMerger::finish() {
   for (auto& [index, line] : open_) {
     if (!line.text.empty()) {
-      hold(line, "", LineEnding::kEndOfOutput);
+      hold(line, "", Ending::kEndOfOutput);
     }
   }
   release();
@@ -188,7 +185,7 @@ void LogMerger::output(GuestId guest, int64_t /*interval*/, const Output& output
   OpenLine& line = open_[writers_.index_of(guest, output)];
   if (output.text.empty()) {
     if (!line.text.empty()) {
-      hold(line, "", LineEnding::kCut);
+      hold(line, "", Ending::kCut);
     }
     return;
   }
@@ -199,7 +196,7 @@ void LogMerger::output(GuestId guest, int64_t /*interval*/, const Output& output
   line.place.is_of_earlier_life = writer.is_of_earlier_life;
   std::string_view text = as_text(output.text);
   if (const size_t last = text.rfind('\n'); last != std::string_view::npos) {
-    hold(line, text.substr(0, last), LineEnding::kNewline);
+    hold(line, text.substr(0, last), Ending::kNewline);
     LogLines{.text = text.substr(0, last)}.for_each([&](uint64_t, std::string_view) { ++line.place.first_number; });
     text.remove_prefix(last + 1);
   }
@@ -208,11 +205,11 @@ void LogMerger::output(GuestId guest, int64_t /*interval*/, const Output& output
   if (const auto found = line.breaks.find(line.bytes_so_far); found != line.breaks.end() && !line.text.empty()) {
     hold(line, "", found->second);
   } else if (line.text.size() >= longest_line) {
-    hold(line, "", LineEnding::kLength);
+    hold(line, "", Ending::kLength);
   }
 }
 
-void LogMerger::hold(OpenLine& line, std::string_view rest, LineEnding ending) {
+void LogMerger::hold(OpenLine& line, std::string_view rest, Ending ending) {
   if (filter_.has(line.place.at)) {
     const size_t size = line.text.size() + rest.size();
     auto* const copy = static_cast<uint8_t*>(finished_text_.allocate(std::max<size_t>(size, 1), 1));
@@ -231,7 +228,7 @@ void LogMerger::release() {
   finished_text_.release();
 }
 
-void write_logs(const SavedRun& run, const Filter& filter, LogOptions options, ByteSink& out) {
+void write_logs(const SavedRun& run, const Filter& filter, bool with_strace, bool follow, ByteSink& out) {
   size_t width = 0;
   for (GuestId guest = 0; guest < run.guest_count(); ++guest) {
     width = std::max(width, filter.has(guest) ? run.name_of(guest).size() : 0);
@@ -244,9 +241,7 @@ void write_logs(const SavedRun& run, const Filter& filter, LogOptions options, B
   std::string prefix;
   bool is_past_damage = false;
   std::string doubtful;
-  EventLines events(run, filter, width, options.with_events);
-  LogMerger merger(run, filter, options.with_strace, [&](const LogLines& lines) {
-    events.add_before(lines.at + 1ns, text);
+  LogMerger merger(run, filter, with_strace, [&](const LogLines& lines) {
     prefix.clear();
     fmt::format_to(std::back_inserter(prefix), FMT_COMPILE("{:>14} {:<{}} {} "), seconds_text(lines.at),
                    run.name_of(lines.guest), width, name_of(lines.stream));
@@ -265,8 +260,7 @@ void write_logs(const SavedRun& run, const Filter& filter, LogOptions options, B
       flush();
     }
   });
-  if (!options.follow || run.manifest.complete) {
-    events.catch_up();
+  if (!follow || run.manifest.complete) {
     try {
       merger.read_all();
     } catch (const DamagedRecords& error) {
@@ -280,7 +274,6 @@ void write_logs(const SavedRun& run, const Filter& filter, LogOptions options, B
       std::ranges::replace(doubtful, '\0', ' ');
       throw DamagedRecords(fmt::format("{}\nThese lines had begun, and may go on:\n{}", error.what(), doubtful));
     }
-    events.add_before(run.manifest.limit(), text);
     return flush();
   }
   Instant shown_until;
@@ -288,18 +281,12 @@ void write_logs(const SavedRun& run, const Filter& filter, LogOptions options, B
     // The status is read first: once it is final, so is the manifest.
     more = is_running(run.folder) && !is_abandoned(run.folder);
     const RecordsManifest manifest = run.latest_manifest();
-    const WallTime began = WallClock::now();
-    if (manifest.limit() > shown_until) {
-      events.catch_up();
-    }
-    const Duration rest = std::max<Duration>(kPollPeriod, kRestPerCatchingUp * (WallClock::now() - began));
     merger.advance(manifest);
     shown_until = manifest.limit();
-    events.add_before(shown_until, text);
     more = more && !manifest.complete && manifest.saved_until < filter.until;
     if (more) {
       flush();
-      std::this_thread::sleep_for(rest);
+      std::this_thread::sleep_for(kPollPeriod);
     }
   }
   // Or else a line with no newline may go on past the filter.

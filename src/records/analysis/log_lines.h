@@ -107,13 +107,7 @@ class LogMerger : private RecordVisitor {
   std::pmr::monotonic_buffer_resource finished_text_;
 };
 
-struct LogOptions {
-  bool with_strace = false;
-  bool with_events = false;
-  bool follow = false;  // It then returns only when the run is no longer going on.
-};
-
-// `simclock logs`.
-void write_logs(const SavedRun& run, const Filter& filter, LogOptions options, ByteSink& out);
+// `simclock logs`. With `follow`, it returns only when the run is no longer going on.
+void write_logs(const SavedRun& run, const Filter& filter, bool with_strace, bool follow, ByteSink& out);
 
 }  // namespace simclock::records

@@ -5,7 +5,6 @@
 #include <optional>
 #include <set>
 #include <string>
-#include <variant>
 #include <vector>
 
 #include "scenario/scenario.h"
@@ -31,7 +30,7 @@ struct Basis {
   // Of all that matched, with the later matches in a line. Both are the first that is no number, if there is one.
   std::optional<Number> least;
   std::optional<Number> most;
-  std::string omission;  // For people: output or files that had to be left out, if any.
+  std::string omission;  // For people: output that had to be left out, if any.
 };
 
 // A sum or a mean, whose last digits no guest printed.
@@ -48,23 +47,13 @@ struct Measurements {
   std::vector<std::string> warnings;
 };
 
-// The scenario's `metrics`, from the output and the files that a results folder shows. Only the guests in `finished`
-// may end their last line with no newline: those of the others are unfinished. It runs no command, so the figure of one
-// is NaN, and its basis has an omission if it would not find all its files.
+// The scenario's `metrics`, from the output that a results folder shows. Only the guests in `finished` may end their
+// last line with no newline: those of the others are unfinished.
 Measurements measure(const std::vector<scenario::Metric>& metrics, const std::filesystem::path& results,
                      const std::set<GuestId>& finished);
 
-// What a metric's `since` and `until` came to in a run.
-struct Span {
-  Instant since = kStart;
-  Instant until = kNever;
-
-  [[nodiscard]] bool has(Instant at) const { return since <= at && at < until; }
-  bool operator==(const Span&) const = default;
-};
-
-// For each of them: its span, or for people why it has none.
-std::vector<std::variant<Span, std::string>> spans_of(const std::vector<scenario::Metric>& metrics,
-                                                      const SavedRun& run);
+// Each metric, reduced over every stretch of that width in which a line gave it a number. Stretches are numbered from
+// 0.
+std::map<std::string, std::map<int64_t, double>> measure_over_time(const SavedRun& run, Duration width);
 
 }  // namespace simclock::records

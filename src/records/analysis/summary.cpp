@@ -15,17 +15,6 @@ std::filesystem::path metrics_path(const std::filesystem::path& results) {
   return records_folder(results) / "metrics.json";
 }
 
-std::filesystem::path command_metrics_path(const std::filesystem::path& results) {
-  return records_folder(results) / "command_metrics.json";
-}
-
-Json command_metrics_kept(const std::filesystem::path& results) {
-  return std::filesystem::exists(command_metrics_path(results))
-             ? read_json_file(command_metrics_path(results), std::nullopt,
-                              [](const Json& json) { return json.at("metrics"); })
-             : Json::object();
-}
-
 // A tool that rewrites the summary may leave out a figure's ".0". Up to 0.6.0 every figure was kept as a double, though
 // the summary had all digits of a large whole one. On x86-64 a long double holds those exactly.
 bool agrees(const Json& kept, const Json& in_summary) {
@@ -91,41 +80,15 @@ void keep_metrics(const std::filesystem::path& results, const Measurements& meas
   }
 }
 
-void keep_command_metrics(const std::filesystem::path& results, const std::string& summary_text) {
-  const Json summary = Json::parse(summary_text);
-  Json figures = Json::object();
-  for (const auto& [name, command] : summary.at("metric_commands").items()) {
-    figures[name] = summary.at("metrics").value(name, Json());
-  }
-  write_json_file(command_metrics_path(results), {{"metrics", figures}}, write_file_durably);
-}
-
-bool is_kept_as_printed(const std::filesystem::path& results, const std::string& summary_text,
-                        const std::string& metric) try {
-  const Json kept = command_metrics_kept(results);
-  return kept.contains(metric) &&
-         agrees(kept.at(metric), Json::parse(summary_text).at("metrics").value(metric, Json()));
-} catch (const std::runtime_error&) {
-  return false;
-}
-
 bool has_figures_of_old_release(const SavedRun& run) {
   return !std::filesystem::exists(metrics_path(run.folder)) && run.has_old_segments();
 }
 
 std::optional<std::string> other_metrics_kept(const SavedRun& run, const std::string& in_summary) {
   if (std::filesystem::exists(metrics_path(run.folder))) {
-    Json kept =
+    const Json kept =
         read_json_file(metrics_path(run.folder), std::nullopt, [](const Json& json) { return json.at("metrics"); });
-    const Json claimed = Json::parse(in_summary);
-    const Json printed = command_metrics_kept(run.folder);
-    // A summary has null while a command is yet to run, or to run again.
-    for (const auto& [name, figure] : printed.items()) {
-      if (claimed.contains(name) && !claimed.at(name).is_null()) {
-        kept[name] = figure;
-      }
-    }
-    return all_agree(kept, claimed) ? std::nullopt : std::optional(kept.dump());
+    return all_agree(kept, Json::parse(in_summary)) ? std::nullopt : std::optional(kept.dump());
   }
   const bool has_any = !run.scenario.metrics.empty() || in_summary != Json::object().dump();
   if (has_any && !has_figures_of_old_release(run)) {

@@ -30,12 +30,6 @@ RecordsSummary read_summary(const std::filesystem::path& results);
 
 // records/metrics.json: the figures as they were taken, so that the summary can be held against them. NaN is null.
 void keep_metrics(const std::filesystem::path& results, const Measurements& measurements);
-// records/command_metrics.json: the same for those that commands have printed, from a summary that is yet to be
-// written.
-void keep_command_metrics(const std::filesystem::path& results, const std::string& summary_text);
-// Whether that file has the figure that such a summary gives the metric.
-bool is_kept_as_printed(const std::filesystem::path& results, const std::string& summary_text,
-                        const std::string& metric);
 // Whether the summary has the only copy of its figures by right: a release up to 0.3.0 took them, by other rules.
 bool has_figures_of_old_release(const SavedRun& run);
 // For a run that has ended: the figures that were kept, as in RecordsSummary, if the summary's differ from them. Throws

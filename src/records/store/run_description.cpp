@@ -23,6 +23,9 @@ constexpr std::array kTraceLevels = {"off", "headers", "full"};
 // In the order of scenario::Sign::Kind.
 constexpr std::array kSignNames = {"started", "ready", "completed", "printed", "ended", "checked"};
 
+// In the order of scenario::Metric::Reduction.
+constexpr std::array kReductions = {"last", "first", "min", "max", "sum", "mean", "median", "p90", "p99", "count"};
+
 template <class Enum, class Names>
 Enum from_name(const Json& name, const Names& names) {
   const auto found = std::find(names.begin(), names.end(), name.get<std::string>());
@@ -540,47 +543,13 @@ void read_cards(const Json& json, size_t guests, Scenario& run) {
   }
 }
 
-Json rule_of(const scenario::Metric& metric) {
-  Json rule{{"match", metric.pattern}, {"reduce", kReductionNames.at(static_cast<size_t>(metric.reduction))}};
-  if (!metric.from_all) {
-    rule["from"] = metric.from;
-  }
-  if (!metric.file.empty()) {
-    rule["file"] = metric.file;
-  }
-  if (metric.is_of_command()) {
-    rule["command"] = metric.command.words;
-  }
-  for (const auto& [key, end, open] : {std::tuple{"since", &metric.since, kStart}, {"until", &metric.until, kNever}}) {
-    if (!end->printed.empty()) {
-      rule[key] = {{"printed", end->printed}, {"by", end->by}};
-    } else if (end->at != open) {
-      rule[key] = {{"at_ns", to_ns(end->at)}};
-    }
-  }
-  return rule;
-}
-
 scenario::Metric metric_from(const std::string& name, const Json& rules, size_t guests) {
   const auto rule = rules.find(name);
   if (rule == rules.end()) {
     return {name};
   }
-  scenario::Metric metric{name,
-                          rule->at("match"),
-                          from_name<scenario::Metric::Reduction>(rule->at("reduce"), kReductionNames),
-                          !rule->contains("from"),
-                          indexes_from(rule->value("from", Json::array()), guests),
-                          rule->value("file", "")};
-  metric.command.words = rule->value("command", std::vector<std::string>{});
-  for (const auto& [key, end] : {std::pair{"since", &metric.since}, {"until", &metric.until}}) {
-    if (const auto found = rule->find(key); found != rule->end()) {
-      *end = found->contains("at_ns")
-                 ? scenario::SpanEnd{instant_from(found->at("at_ns"))}
-                 : scenario::SpanEnd{kNever, found->at("printed"), indexes_from(found->at("by"), guests)};
-    }
-  }
-  return metric;
+  return {name, rule->at("match"), from_name<scenario::Metric::Reduction>(rule->at("reduce"), kReductions),
+          !rule->contains("from"), indexes_from(rule->value("from", Json::array()), guests)};
 }
 
 // See json_list.h. The keys stay in order of name.
@@ -636,7 +605,11 @@ void describe_run(const std::filesystem::path& results, const Scenario& scenario
   add_picks_and_changes(scenario, run);
   for (const scenario::Metric& metric : scenario.metrics) {
     run["metrics"].push_back(metric.name);
-    run["metric_rules"][metric.name] = rule_of(metric);
+    Json& rule = run["metric_rules"][metric.name] = {{"match", metric.pattern},
+                                                     {"reduce", kReductions.at(static_cast<size_t>(metric.reduction))}};
+    if (!metric.from_all) {
+      rule["from"] = metric.from;
+    }
   }
   const std::string text = with_guests(run, scenario.guests);
   write_if_changed(records_folder(results) / "run.json", as_view(text));

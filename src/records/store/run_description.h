@@ -19,10 +19,6 @@ inline constexpr std::array kGuestEventNames = {"kill",   "start",   "pause", "r
                                                 "crash",  "recover", "exec",  "release", "corrupt", "move", "renew",
                                                 "reseed", "aim",     "hold",  "cut_off", "rejoin"};
 
-// In the order of scenario::Metric::Reduction.
-inline constexpr std::array kReductionNames = {"last",   "first", "min", "max",   "sum", "mean",
-                                               "median", "p90",   "p99", "count", "p999"};
-
 // Whether a process has a `restart`. What read_run returns tells that too.
 bool may_restart(const scenario::Scenario& scenario);
 

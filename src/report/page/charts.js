@@ -2,74 +2,46 @@
 // Charts, each with its figures as CSV and its picture as PNG.
 
 const palette = ["#1f62b7", "#e07b12", "#2a9459", "#c2372d", "#7a55b5", "#7c8797"];
-// For more lines than that has colours.
-const dashesOf = (index) => [[], [7, 4], [2, 3]][Math.floor(index / palette.length) % 3];
 Chart.defaults.font.family = getComputedStyle(document.body).fontFamily;
 Chart.defaults.color = "#5d6879";
 Chart.defaults.borderColor = "#e8ecf2";
 Chart.defaults.animation = false;
 
-// Draws a dashed line at each event, under its label. One that only some of a study's runs have is fainter.
-const eventMarks = (events) => ({
+// Numbers the scenario's events, as in their table, above a dashed line at each.
+const eventMarks = {
   id: "eventMarks",
   afterDatasetsDraw({ ctx, chartArea, scales }) {
     ctx.save();
-    ctx.strokeStyle = ctx.fillStyle = "#5d6879";
+    ctx.strokeStyle = ctx.fillStyle = "#7c8797";
     ctx.setLineDash([4, 4]);
     ctx.textAlign = "center";
-    let [lastX, labelEnd] = [-Infinity, -Infinity];
-    for (const { at, label, share = 1 } of events) {
-      const x = scales.x.getPixelForValue(at);
-      if (x - lastX < 3 || x < chartArea.left - 1 || x > chartArea.right + 1) continue;
+    let lastX = -Infinity;
+    (data.events ?? []).forEach((event, index) => {
+      const x = scales.x.getPixelForValue(event.at);
+      if (x - lastX < 14) return;
       lastX = x;
-      ctx.globalAlpha = 0.2 + 0.8 * share;
       ctx.beginPath();
       ctx.moveTo(x, chartArea.top);
       ctx.lineTo(x, chartArea.bottom);
       ctx.stroke();
-      const half = ctx.measureText(label).width / 2;
-      if (x - half < labelEnd + 5) continue;
-      labelEnd = x + half;
-      ctx.globalAlpha = 1;
-      ctx.fillText(label, x, chartArea.top - 7);
-    }
-    ctx.restore();
-  },
-});
-// As in their table.
-const numberedEvents = () => (data.events ?? []).map(({ at }, index) => ({ at, label: String(index + 1) }));
-
-// Shades the span of each metric, and names it.
-const spanShades = (spans) => ({
-  id: "spanShades",
-  beforeDatasetsDraw({ ctx, chartArea, scales }) {
-    ctx.save();
-    spans.forEach(({ name, since, until }, index) => {
-      const [left, right] = [since, until].map((at) => scales.x.getPixelForValue(at));
-      const colour = palette[(index + 1) % palette.length];
-      ctx.fillStyle = `${colour}18`;
-      ctx.fillRect(left, chartArea.top, right - left, chartArea.height);
-      ctx.fillStyle = colour;
-      ctx.fillText(name, Math.min(left + 4, chartArea.right - ctx.measureText(name).width), chartArea.top + 14 * (index + 1));
+      ctx.fillText(String(index + 1), x, chartArea.top - 7);
     });
     ctx.restore();
   },
-});
+};
 
 function save(name, href) {
   element("a", { download: name.toLowerCase().replace(/\W+/g, "-").replace(/-(\w+)$/, ".$1"), href }).click();
 }
 
-const csvField = (text) => `"${text.replace(/^[=+\-@\t\r]/, "'$&").replaceAll('"', '""')}"`;
-
 function csvOf(xName, series) {
-  const heading = [xName, ...series.map(({ label }) => label)].map(csvField);
+  const field = (text) => `"${text.replace(/^[=+\-@\t\r]/, "'$&").replaceAll('"', '""')}"`;
+  const heading = [xName, ...series.map(({ label }) => label)].map(field);
   const rows = series[0].points.map(({ x }, row) => [x, ...series.map(({ points }) => points[row].y ?? "")]);
   return [heading, ...rows].map((row) => `${row.join(",")}\n`).join("");
 }
 
-const startOfBin = (bin, width) => Number((bin * width).toPrecision(12));
-const overBins = (width, values) => values.map((y, bin) => ({ x: startOfBin(bin, width), y }));
+const overBins = (width, values) => values.map((y, bin) => ({ x: Number((bin * width).toPrecision(12)), y }));
 // The last bin may be cut short by the end of the run.
 const perSecond = (width, counts, scale = 1) =>
   overBins(width, counts.map((count, bin) => count && (count * scale) / Math.min(width, data.run.shown - bin * width)));
@@ -96,14 +68,14 @@ function datasetOf({ label, points }, index, { filled, stepped, dotted }) {
   };
 }
 
-function chartCard({ title, about, series, format, overWallTime, mayBeLog, filled = false, stepped = false, dotted, wide, spans = [] }) {
+function chartCard({ title, about, series, format, overWallTime, mayBeLog, filled = false, stepped = false, dotted, wide }) {
   const xName = overWallTime ? "wall time (s)" : "virtual time (s)";
   let log = Boolean(mayBeLog) && needsLogAxis(series);
   const canvas = element("canvas", { role: "img", "aria-label": title });
   const settings = {
     type: "line",
     data: { datasets: series.map((each, index) => datasetOf(each, index, { filled, stepped, dotted })) },
-    plugins: overWallTime ? [] : [eventMarks(numberedEvents()), spanShades(spans)],
+    plugins: overWallTime ? [] : [eventMarks],
     options: {
       maintainAspectRatio: false,
       layout: { padding: { top: 16 } },

@@ -61,11 +61,12 @@ function eventsCard() {
 
 const asFigure = (value) => value.toLocaleString("en", { maximumSignificantDigits: 10 });
 
+// One number is no history, and has its tile already.
 function metricCharts() {
-  return (data.metrics ?? []).filter(({ points }) => points.length > 1).map(({ title, bin, spans, points }, index, all) => chartCard({
-    dotted: true, mayBeLog: true, wide: index % 2 === 0 && index === all.length - 1, title, spans, format: asFigure,
-    about: `The scenario's metric, taken over each ${asDuration(bin)}.${spans.length > 0 ? " The shaded spans give the figures above." : ""}`,
-    series: [{ label: title, points: points.map(([index, y]) => ({ x: startOfBin(index, bin), y })) }],
+  return Object.entries(data.metrics?.series ?? {}).filter(([, points]) => points.length > 1).map(([name, points], index, all) => chartCard({
+    dotted: true, mayBeLog: true, wide: index % 2 === 0 && index === all.length - 1,
+    title: name, about: `The scenario's metric, taken over each ${asDuration(data.metrics.bin)} that has a line for it.`, format: asFigure,
+    series: [{ label: name, points: points.map(([bin, y]) => ({ x: Number((bin * data.metrics.bin).toPrecision(12)), y })) }],
   }));
 }
 
@@ -74,8 +75,6 @@ function outcomeSection() {
   const hasEvents = data.events?.length > 0;
   return [
     checks.length > 0 && checksBanner(),
-    data.timeline && timelineCard(data.timeline),
-    data.timeline && lastLinesCard(data.timeline),
     verdict(),
     metrics.length > 0 && element("div", { class: "tiles", id: "metrics" },
       metrics.map(([name, value]) => tile(name, value === null ? "none" : asFigure(value)))),

@@ -32,7 +32,7 @@ std::string text_of(const ResultsFolder& folder, Write write, const Filter& filt
 
 std::string logs_of(const ResultsFolder& folder, const Filter& filter = {}, bool follow = false) {
   TextSink sink;
-  write_logs(SavedRun(folder.path), filter, {.follow = follow}, sink);
+  write_logs(SavedRun(folder.path), filter, false, follow, sink);
   return sink.text;
 }
 
@@ -161,8 +161,7 @@ TEST(Logs, FollowARunThroughARecoveryToItsEnd) {
     std::string text;
   } sink;
   const auto started = sink.started.get_future();
-  auto follower =
-      std::async(std::launch::async, [&] { write_logs(SavedRun(folder.path), {}, {.follow = true}, sink); });
+  auto follower = std::async(std::launch::async, [&] { write_logs(SavedRun(folder.path), {}, false, true, sink); });
   started.wait();
   add_all(writer, record(story, {.number = 1, .workers = {{0, 1}, {2, 3}}, .from = kStart + 200ms}));
   writer.finish(story.end);

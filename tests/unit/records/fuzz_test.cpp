@@ -71,7 +71,7 @@ bool read_every_way(const ResultsFolder& folder, const ResultsFolder& sound) {
       attempt([&] { write(run, {}, sink); });
       attempt([&] { write(run, {.from = kStart + 450ms}, sink); });
     }
-    attempt([&] { write_logs(run, {}, {.with_strace = true, .with_events = true}, sink); });
+    attempt([&] { write_logs(run, {}, true, false, sink); });
     attempt([&] { compare_runs(run, SavedRun(sound.path)); });
   });
   return passed;

@@ -317,7 +317,7 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
     describe_metrics(summary, setup.scenario, folder.path());
     describe_checks(summary, setup.scenario, folder.path());
     if (summary.finished_guests) {
-      records::keep_outcome(folder.path(), to_json_text(summary), *summary.finished_guests);
+      records::keep_outcome(folder.path(), to_json_text(summary));
     }
     records::keep_drawn_scenario(folder.path(), setup.scenario.as_drawn);
   } catch (const std::runtime_error& error) {

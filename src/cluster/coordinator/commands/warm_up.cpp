@@ -88,20 +88,6 @@ bool starts_programs_from(Instant at, const scenario::Scenario& scenario) {
   });
 }
 
-// Settings that only observe may differ, unless they ask for more or less of what has happened already. A new --strace
-// begins at the state's instant.
-void require_same_past_records(const Setup& saved, const Setup& run, Instant at) {
-  expect(saved.scenario.trace == run.scenario.trace, "it was saved with another `trace`");
-  for (const GuestId guest : saved.settings.traced_guests) {
-    expect(std::ranges::count(run.settings.traced_guests, guest) > 0, "it was saved with another --strace");
-  }
-  for (GuestId guest = 0; guest < run.scenario.guests.size(); ++guest) {
-    const std::optional<Instant>& core_at = run.scenario.guests[guest].core_at;
-    expect(core_at.value_or(kNever) >= at || core_at == saved.scenario.guests[guest].core_at,
-           "a `core_at` comes before it");
-  }
-}
-
 void require_fit(const Setup& saved, const CheckpointManifest& manifest, const Setup& run) {
   const Instant at = manifest.id.at;
   const std::string when = scenario::format_exactly(at - kStart);
@@ -120,7 +106,7 @@ void require_fit(const Setup& saved, const CheckpointManifest& manifest, const S
                             &scenario::Guest::reports_assertions),
          "an `antithesis` check changes its guests' environment, and the state was not saved with the same");
   expect(saved.traits == run.traits, "it was saved on hosts of another kind");
-  require_same_past_records(saved, run, at);
+  expect(saved.settings.traced_guests == run.settings.traced_guests, "it was saved with another --strace");
   Instant foreseen_until = at;
   bool is_at_rest = true;
   bool has_settled = true;

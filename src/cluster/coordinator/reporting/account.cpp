@@ -50,8 +50,7 @@ bool must_finish(const scenario::Guest& guest) {
   };
   return std::ranges::all_of(guest.processes, must_succeed) &&
          std::ranges::none_of(guest.events, [](const scenario::GuestEvent& event) {
-           using Kind = scenario::GuestEvent::Kind;
-           return event.kind == Kind::kSignal || event.kind == Kind::kCrash || event.kind == Kind::kAim;
+           return event.kind == scenario::GuestEvent::Kind::kSignal || event.kind == scenario::GuestEvent::Kind::kCrash;
          });
 }
 
@@ -178,27 +177,19 @@ void describe_metrics(Summary& summary, const scenario::Scenario& scenario, cons
       measurements.figures.at(name) = sum.in_binary;
     }
   }
-  const Summary before = summary;
-  describe_figures(summary, scenario.metrics, measurements);
-  // A command is run once.
-  for (const auto& [name, earlier] : before.metric_commands) {
-    if (earlier.has_run && summary.metric_commands.contains(name) &&
-        records::is_kept_as_printed(results, to_json_text(before), name)) {
-      summary.metric_commands[name] = earlier;
-      summary.metrics[name] = before.metrics.contains(name) ? before.metrics.at(name) : summary.metrics[name];
-    }
-  }
   const bool is_only_copy =
       !measurements.figures.empty() && records::has_figures_of_old_release(records::SavedRun(results));
+  std::erase_if(summary.metrics, [&](const auto& metric) { return !measurements.figures.contains(metric.first); });
   bool has_other_figure = false;
   for (const auto& [name, value] : measurements.figures) {
-    const auto first = before.metrics.find(name);
-    if (is_only_copy && first != before.metrics.end() && std::isfinite(first->second.value) &&
-        first->second.value != value) {
+    Summary::Figure& figure = summary.metrics.try_emplace(name, Summary::Figure{value}).first->second;
+    if (is_only_copy && std::isfinite(figure.value) && figure.value != value) {
       has_other_figure = true;
-      summary.metrics[name] = first->second;
       add_finding(summary, fmt::format("the metric {} {} {}", name, kStays,
                                        std::isfinite(value) ? fmt::to_string(value) : "null"));
+    } else {
+      const auto whole = measurements.wholes.find(name);
+      figure = {value, whole == measurements.wholes.end() ? std::nullopt : std::optional(whole->second)};
     }
   }
   if (has_other_figure) {
@@ -207,21 +198,6 @@ void describe_metrics(Summary& summary, const scenario::Scenario& scenario, cons
   records::keep_metrics(results, measurements);
   for (const std::string& warning : measurements.warnings) {
     add_warning(summary, warning);
-  }
-}
-
-void describe_figures(Summary& summary, const std::vector<scenario::Metric>& metrics,
-                      const records::Measurements& measurements) {
-  summary.metrics.clear();
-  summary.metric_commands.clear();
-  for (const scenario::Metric& metric : metrics) {
-    const auto whole = measurements.wholes.find(metric.name);
-    summary.metrics[metric.name] = {measurements.figures.at(metric.name),
-                                    whole == measurements.wholes.end() ? std::nullopt : std::optional(whole->second)};
-    if (metric.is_of_command() && measurements.bases.at(metric.name).omission.empty()) {
-      summary.metric_commands[metric.name] = {
-          {metric.command.words, metric.command.folder, metric.command.timeout.count()}};
-    }
   }
 }
 

@@ -6,7 +6,6 @@
 #include "cluster/protocol/copy_count.h"
 #include "cluster/protocol/protocol_io.h"
 #include "cluster/results/documents.h"
-#include "records/analysis/metrics.h"
 
 namespace simclock::cluster {
 
@@ -33,9 +32,6 @@ void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::
 // from part of one would mislead.
 void describe_metrics(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results);
 void describe_events(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results);
-// Gives it those figures in place of any that it had, and leaves each metric's command to be run. It writes nothing.
-void describe_figures(Summary& summary, const std::vector<scenario::Metric>& metrics,
-                      const records::Measurements& measurements);
 // Warns of the guests' files that the default has left on the hosts.
 void describe_left_out(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results);
 

@@ -45,23 +45,7 @@ void describe_checks(Summary& summary, const scenario::Scenario& scenario, const
     }
   }
   summary.checks = std::move(checks);
-  compare_printed_figures(summary);
   describe_verdict(summary, results);
-}
-
-void compare_printed_figures(Summary& summary) {
-  for (auto& [name, check] : summary.checks) {
-    const auto made = check.pending && check.bounds ? summary.metric_commands.find(check.bounds->metric)
-                                                    : summary.metric_commands.end();
-    if (made != summary.metric_commands.end() && made->second.has_run) {
-      const verdict::Finding found = compare(*check.bounds, summary.metrics[made->first].exact());
-      check = {.outcome = found.outcome,
-               .detail = made->second.warning.empty() ? found.detail : made->second.warning,
-               .way = found.way,
-               .made_by = made->second.command,
-               .bounds = check.bounds};
-    }
-  }
 }
 
 void describe_verdict(Summary& summary, const fs::path& results) {
@@ -72,8 +56,7 @@ void describe_verdict(Summary& summary, const fs::path& results) {
 }
 
 bool has_pending_checks(const Summary& summary) {
-  return std::ranges::any_of(summary.checks, [](const auto& check) { return check.second.pending.has_value(); }) ||
-         std::ranges::any_of(summary.metric_commands, [](const auto& each) { return !each.second.has_run; });
+  return std::ranges::any_of(summary.checks, [](const auto& check) { return check.second.pending.has_value(); });
 }
 
 }  // namespace simclock::cluster

@@ -11,13 +11,9 @@ namespace simclock::cluster {
 // run yet is left pending, and counts as failed until then.
 void describe_checks(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results);
 
-// Makes the pending checks of metrics whose commands have run.
-void compare_printed_figures(Summary& summary);
-
 // From the status and the checks. Once the run has ended, the records get it too.
 void describe_verdict(Summary& summary, const std::filesystem::path& results);
 
-// Whether the command of any check or metric is yet to run.
 bool has_pending_checks(const Summary& summary);
 
 }  // namespace simclock::cluster

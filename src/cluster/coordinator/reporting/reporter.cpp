@@ -32,7 +32,7 @@ Summary with_outcome(Summary summary, const Outcome& outcome, const scenario::Sc
   describe_left_out(summary, scenario, results);
   describe_metrics(summary, scenario, results);
   describe_checks(summary, scenario, results);
-  records::keep_outcome(results, to_json_text(summary), *summary.finished_guests);
+  records::keep_outcome(results, to_json_text(summary));
   return summary;
 }
 

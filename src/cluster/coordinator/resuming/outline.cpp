@@ -114,7 +114,6 @@ uint64_t hash_setting(Scenario rest) {
     guest.later_addresses.clear();
     guest.renewals.clear();
     guest.keep.reset();
-    guest.core_at.reset();
     std::ranges::transform(guest.processes, guest.processes.begin(), without_done);
     guest.gives_signs = guest.is_drawn_from = guest.reports_assertions = false;
   }
@@ -136,7 +135,7 @@ uint64_t hash_setting(Scenario rest) {
             rest.occurrences, rest.reseeds, rest.aims, rest.fault_seed, rest.duration);
   // No guest sees these, and the files are compared by their contents.
   leave_out(rest.warnings, rest.metrics, rest.checks, rest.is_of_study, rest.study_mark, rest.may_branch, rest.as_drawn,
-            rest.bundle, rest.trace);
+            rest.bundle);
   return hash_of(specs, rest);
 }
 

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <set>
-#include <utility>
 
 #include "guest/core_folder.h"
 #include "guest/kernel/core/process_table.h"
@@ -42,7 +41,7 @@ int with_core_flag(const Process& process, int status) {
 }
 
 CoreDumps::CoreDumps(Kernel& kernel, ScratchFolder& scratch)
-    : kernel_(kernel), scratch_(scratch), core_at_(kernel.spec().core_at.value_or(kNever)), snapshot_due_(core_at_) {}
+    : kernel_(kernel), scratch_(scratch), snapshot_due_(kernel.spec().core_at.value_or(kNever)) {}
 
 void CoreDumps::note_death(Process& process, int status) {
   if (!leaves_core(status) || !process.memory) {
@@ -58,13 +57,6 @@ void CoreDumps::note_death(Process& process, int status) {
     folder = name + "." + std::to_string(repeat);
   }
   crashes_.push_back(dump(process, std::move(folder), process.signalled_tid, WTERMSIG(status)));
-}
-
-void CoreDumps::foresee() {
-  if (const Instant wanted = kernel_.spec().core_at.value_or(kNever); std::exchange(core_at_, wanted) != wanted) {
-    snapshots_.clear();
-    snapshot_due_ = wanted;
-  }
 }
 
 void CoreDumps::take_snapshot() {

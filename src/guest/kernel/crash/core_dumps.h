@@ -27,8 +27,6 @@ class CoreDumps {
   // The scenario's `core_at`, until it has been taken. It is no timer, since the next of those ends a burst.
   [[nodiscard]] Instant snapshot_due() const { return snapshot_due_; }
   void take_snapshot();
-  // After a restore, which may be under another `core_at`.
-  void foresee();
   // Calls `sink` inside a Machine::WorkerScope.
   void export_to(guest::FileSink& sink) const;
 
@@ -43,7 +41,6 @@ class CoreDumps {
 
   Kernel& kernel_;
   ScratchFolder& scratch_;
-  Instant core_at_;
   Instant snapshot_due_;
   std::list<Dump> crashes_;
   std::list<Dump> snapshots_;

@@ -1,1 +1,0 @@
-simclock_library(replay LINKS simclock_cluster)
