@@ -51,16 +51,17 @@ function linesOf(figure, key) {
   }));
 }
 
-function datasetsOf({ label, spreads }, index, place) {
+// Seeds have no order, so no line or band joins them.
+function datasetsOf({ label, spreads }, index, place, isAgainstSeed) {
   const colour = palette[index % palette.length];
   const through = (part) => spreads.map((spread) => ({ x: place(spread.at), y: spread[part] }));
   const edge = { borderWidth: 0, pointRadius: 0, pointHitRadius: 0, backgroundColor: `${colour}22` };
+  const band = [{ label: `${label}, least`, data: through("least"), ...edge }, { label: `${label}, most`, data: through("most"), fill: "-1", ...edge }];
   return [
-    { label, data: through("median"), borderColor: colour, backgroundColor: colour, borderWidth: 2, inLegend: true },
+    { label, data: through("median"), showLine: !isAgainstSeed, borderColor: colour, backgroundColor: colour, borderWidth: 2, inLegend: true },
     { label: `${label}, each run`, showLine: false, borderWidth: 0, pointRadius: 2.5, backgroundColor: `${colour}88`,
       data: spreads.flatMap(({ at, values }) => values.map((y) => ({ x: place(at), y }))) },
-    { label: `${label}, least`, data: through("least"), ...edge },
-    { label: `${label}, most`, data: through("most"), fill: "-1", ...edge },
+    ...(isAgainstSeed ? [] : band),
   ];
 }
 
@@ -70,7 +71,7 @@ function drawPlot(canvas, lines, figure, key, log) {
   Chart.getChart(canvas)?.destroy();
   new Chart(canvas, {
     type: "line",
-    data: { labels: values, datasets: lines.flatMap((line, index) => datasetsOf(line, index, numeric ? Number : String)) },
+    data: { labels: values, datasets: lines.flatMap((line, index) => datasetsOf(line, index, numeric ? Number : String, isSeed(key))) },
     options: {
       maintainAspectRatio: false,
       scales: {
@@ -100,7 +101,7 @@ function plotCards() {
     drawPlot(canvas, lines, figure, key, log);
     const leftOut = data.rows.length - completed.filter((row) => row[figure] !== "").length;
     const missed = completed.filter(missedAnEvent).length;
-    about.textContent = "A dot for each run, a line through the medians, and a band from the least to the most." +
+    about.textContent = (isSeed(key) ? "A dot for each run." : "A dot for each run, a line through the medians, and a band from the least to the most.") +
       (leftOut > 0 ? ` Left out: ${counted(leftOut, "run")} that did not complete, or gave no such figure.` : "") +
       (missed > 0 ? ` In ${counted(missed, "run")}, an event was missed.` : "");
     spreadTable.replaceChildren(table([

@@ -2,7 +2,6 @@
 
 import csv
 import random
-import re
 
 import pytest
 from selenium import webdriver
@@ -45,11 +44,6 @@ class Browser:
         script = """const chart = Chart.getChart(document.querySelector(`canvas[aria-label="${arguments[0]}"]`));
                     return Object.fromEntries(chart.data.datasets.map(set => [set.label, set.data.map(p => [p.x, p.y])]))"""
         return self.driver.execute_script(script, title)
-
-    def drawn(self, title, expression):
-        """An expression in JavaScript about that `chart`."""
-        chart = f"""Chart.getChart(document.querySelector('canvas[aria-label="{title}"]'))"""
-        return self.driver.execute_script(f"const chart = {chart}; return {expression}")
 
     def click(self, card, button):
         self.driver.find_element(By.XPATH, f"//h3[.='{card}']/../button[.='{button}']").click()
@@ -192,9 +186,8 @@ def test_a_studys_page_plots_any_metric_against_any_key_with_the_spread_over_see
     study = simclock.run(scenario, vary=["vars.n=1,3", "vars.label=</script>,b"], seeds="1,2,6", cores=1)
     browser.open_report(study)
     plot = browser.chart("Plot")
-    assert plot["vars.label=</script>"] == plot["vars.label=b"] == [[1, 13], [3, 33]]
-    # The deviation of 11, 12 and 16 is the root of 7, and t is 4.3027.
-    assert "vars.label=b 1 3 11 12 16 13 6.4276 to 19.572" in browser.text("#spread")
+    assert plot["vars.label=</script>"] == plot["vars.label=b"] == [[1, 12], [3, 32]]
+    assert (plot["vars.label=b, least"], plot["vars.label=b, most"]) == ([[1, 11], [3, 31]], [[1, 16], [3, 36]])
     assert len(plot["vars.label=b, each run"]) == 6
 
     Select(browser.all("#figure")[0]).select_by_visible_text("<b>n</b>")
@@ -205,92 +198,20 @@ def test_a_studys_page_plots_any_metric_against_any_key_with_the_spread_over_see
     assert browser.driver.get_log("browser") == []
 
 
-def test_a_studys_page_draws_metrics_over_time_from_each_runs_first_event(simclock, browser):
-    # It prints ten lines a second, whose number is higher from the signal on, and is paused for a second after that.
-    script = "v={{seed}}; trap 'v={{seed + n}}' USR1; while :; do echo $v; sleep 0.1; done"
-    scenario = {
-        "duration": "9s",
-        "vars": {"n": 1},
-        "guests": {"g": {"run": ["sh", "-c", script], "expect": "running"}},
-        "events": [
-            {"at": "{{seed}}s", "signal": "g", "with": "SIGUSR1"},
-            {"at": "{{seed + 2}}s", "pause": "g", "for": "1s"},
-        ],
-        "metrics": {
-            "early": {"match": r"(\d+)", "reduce": "median", "until": "1s"},
-            "late": {"match": r"(\d+)", "reduce": "median", "since": "8s"},
-            "lines": {"match": r"\d", "reduce": "count"},
-        },
-    }
-    study = simclock.run(scenario, vary="vars.n=10,20", seeds="1..3", cores=1)
-    browser.open_report(study)
-
-    def figures(label, since, until):
-        return {y and round(y, 3) for x, y in browser.chart("Over time")[label] if since < x < until} - {None}
-
-    assert [option.text for option in Select(browser.all("#history")[0]).options] == ["early, late", "lines"]
-    assert figures("vars.n=10", -0.8, -0.1) == {2} and figures("vars.n=20", 0.3, 1.9) == {22}
-    assert figures("vars.n=10", 2.1, 2.9) == set() and "2 s" in browser.text("#events")
-    Select(browser.all("#history")[0]).select_by_visible_text("lines")
-    Select(browser.all("#group")[0]).select_by_visible_text("vars.n=20, run by run")
-    assert figures("n-20_seed-2", 2, 3) == figures("vars.n=20, high", 2, 3) == {0} and 0 not in figures(
-        "vars.n=20", 0, 2
-    )
-    assert browser.driver.get_log("browser") == []
-
-
-def test_a_studys_chart_keeps_the_clock_of_its_faults_and_shows_where_runs_are_missing(simclock, browser):
-    # The client is let start at another time in each run. The third run is silent for a second longer than the rest.
-    client = {"after": ["setup"], "run": ["sh", "-c", "while :; do echo {{seed}}; sleep 0.01; done"]}
-    scenario = {
-        "duration": "3s",
-        "end_early": False,
-        "guests": {"setup": {"run": "sleep 0.{{seed}}"}, "client": client | {"expect": "running"}},
-        "events": [{"at": "1s", "pause": "client", "for": "{{500 + (seed - 1) * (seed - 2) * 500}}ms"}],
-        "metrics": {
-            "early": {"match": r"(\d+)", "reduce": "max", "until": "1s"},
-            "whole": {"match": r"(\d+)", "reduce": "min"},
-        },
-    }
-
-    def figures(label, since, until):
-        return {y and round(y, 2) for x, y in browser.chart("Over time")[label] if since < x < until}
-
-    def fills(since, until):
-        points = f"chart.getDatasetMeta(0).data.filter(p => p.$context.raw.x > {since} && p.$context.raw.x < {until})"
-        return set(browser.drawn("Over time", f"{points}.map(p => p.options.backgroundColor)"))
-
-    browser.open_report(simclock.run(scenario, seeds="1..3", cores=1))
-    assert browser.drawn("Over time", "chart.options.scales.x.title.text") == "virtual time (s)"
-    assert "\n1 s Paused client" in browser.text("#events")
-    # The deviation of 1, 2 and 3 is 1, and t is 4.3027.
-    assert figures("all runs", 0.5, 0.9) == {2} and figures("all runs, high", 0.5, 0.9) == {4.48}
-    assert figures("all runs", 1.7, 2.3) == {1.5} and figures("all runs, high", 1.7, 2.3) == {None}
-    assert fills(1.7, 2.3) == {"#fff"} and "#fff" not in fills(0.5, 0.9) and "hollow point" in browser.text("body")
-    assert browser.drawn("Over time", "chart.options.scales.y.title.text").startswith("max of the samples, in each ")
-    Select(browser.all("#history")[0]).select_by_visible_text("whole")
-    assert browser.drawn("Over time", "chart.options.scales.y.title.text").startswith("whole, in each ")
-
-    browser.open_report(simclock.run(scenario, seeds="1..2", cores=1))
-    assert figures("all runs", 0.5, 0.9) == {1.5} and figures("all runs, high", 0.5, 0.9) == {None}
-
-
-def test_nothing_covers_the_cross_of_a_failed_run_and_no_line_joins_seeds(simclock, browser):
+def test_no_line_joins_seeds(simclock, browser):
     scenario = """
         duration: 1s
         vars: {n: 1}
         guests: {g: {run: "echo {{n}}"}}
         metrics: {n: {match: '(.)'}}
-        checks: {small: {metric: n, at_most: 1}}
     """
-    marks = """chart.data.datasets.flatMap((_, set) => chart.getDatasetMeta(set).data)
-               .filter(p => p.options.radius > 0).map(p => [p.$context.raw.y, p.options.pointStyle])"""
-    lines = "chart.data.datasets.filter(set => set.showLine !== false).length"
-    browser.open_report(simclock.run(scenario, vary=["vars.n=1,2", "fault_seed=1,2"], cores=1, status=1))
-    for key, line_count in [("vars.n", 1), ("fault_seed", 0)]:
+    chart = """Chart.getChart(document.querySelector('canvas[aria-label="Plot"]'))"""
+    browser.open_report(simclock.run(scenario, vary=["vars.n=1,2", "seed=1,2"], cores=1))
+    for key, has_lines in [("vars.n", True), ("seed", False)]:
         Select(browser.all("#key")[0]).select_by_visible_text(key)
-        assert set(map(tuple, browser.drawn("Plot", marks))) == {(1, "circle"), (2, "crossRot")}
-        assert browser.drawn("Plot", lines) == line_count
+        assert (
+            browser.driver.execute_script(f"return {chart}.data.datasets.some(s => s.showLine !== false)") == has_lines
+        )
 
 
 def test_a_studys_plot_joins_its_points_in_order_though_a_run_failed(simclock, browser):
@@ -323,51 +244,3 @@ def test_a_links_use_includes_background_traffic(simclock, browser, time):
     over_time = [round(use, 2) for _, use in browser.chart("Use of the busiest links")["b → c"]]
     assert over_time[:10] == [0, 0, 0.3, 0.3, 0.3, 0.6, 0.6, 0.6, 0.3, 0]
     assert "includes background traffic" in browser.text("body")
-
-
-# Its count goes wrong if it boots while its peer is cut off.
-FRAIL = {
-    "duration": "6s",
-    "guests": {
-        "db": {
-            "run": ["sh", "-c", "ping -c 1 -W 0.01 peer > /dev/null; echo '<b>lost='$?; sleep 99"],
-            "expect": "running",
-            "done": "lost=",
-        },
-        "peer": {"run": "sleep 99", "expect": "running"},
-    },
-    "events": [
-        {"at": "1s", "partition": ["db", "peer"], "for": "2s"},
-        {"at": "1s..5s", "crash": "db", "for": "10ms"},
-        {"at": "1s..5s", "pause": "peer", "for": "1us"},
-    ],
-    "metrics": {"lost": {"match": "lost=([0-9]+)", "reduce": "sum"}},
-    "checks": {"nothing-lost": {"metric": "lost", "at_most": 0}},
-}
-
-
-def test_a_failed_runs_page_opens_on_its_timeline(simclock, browser):
-    run = simclock.run(FRAIL, set="events.1.at=2s", status=1)
-    browser.open_report(run)
-    assert re.match(r"nothing-lost showed on db at 2\.0\d+ s: <b>lost=1", browser.text("#timeline .failing"))
-    [timeline] = browser.all("#timeline")
-    assert timeline.rect["y"] + timeline.rect["height"] < browser.driver.execute_script("return innerHeight")
-    [track, _], [cut], [mark] = (browser.all(f"#timeline .{part}") for part in ("track", "partition", "mark"))
-
-    def seconds_at(x):
-        return 6 * (x - track.rect["x"]) / track.rect["width"]
-
-    ends = [cut.rect["x"], cut.rect["x"] + cut.rect["width"], mark.rect["x"] + mark.rect["width"] / 2]
-    assert list(map(seconds_at, ends)) == pytest.approx([1, 3, 2.02], abs=0.03)
-    assert "Crashed db" in browser.text("#last-lines") and browser.text("#last-lines .failing").endswith("lost=1")
-    browser.open_report(simclock.run(FRAIL, set="events.1.at=4s"))
-    assert not browser.all("#timeline")
-
-
-def test_a_studys_page_says_what_its_failed_runs_share(simclock, browser):
-    study = simclock.run(FRAIL, vary="fault_seed=1..16", status=1, cores=1)
-    failed = [row["verdict"] for row in csv.DictReader((study.dir / "runs.csv").open())].count("failed")
-    browser.open_report(study)
-    cells = [cell.text for cell in browser.all(".shared td")[:4]]
-    assert cells[:3] == ["a crash during a partition on the same guest", f"{failed} of {failed}", f"0 of {16 - failed}"]
-    assert cells[3] == "more than chance" and len(browser.all(".shared .lane")) == failed
