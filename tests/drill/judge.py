@@ -10,7 +10,7 @@ from enum import Enum
 from itertools import accumulate, pairwise
 from typing import NamedTuple
 
-from drill.plan import CUT_PORTS, EPOCH, OUTAGE_MS, SENT_FILE, SIDES, SITE_LATENCY_MS, STORES, STORES_FILES, outages_of
+from drill.plan import CUT_PORTS, OUTAGE_MS, SENT_FILE, SIDES, SITE_LATENCY_MS, STORES, STORES_FILES, outages_of
 from drill.record import Record, outputs_in
 
 UPTIME_AT_START_NS = 100 * 10**9
@@ -19,8 +19,6 @@ PATH_NS = 2 * SITE_LATENCY_MS * 10**6
 RECONVERGE_NS = 50 * 10**6
 # For a client's own computing.
 SLACK_NS = 10**6
-# For a command of `at` to start and read.
-LOOK_NS = 50 * 10**6
 
 
 class Promise(Enum):
@@ -189,14 +187,6 @@ class Judge:
             self._expect(Promise.STATE, len(sums) >= self.plan.seconds, path.parent.name, "has said too little")
             for then, now in sums:
                 self._expect(Promise.STATE, then == now, path.parent.name, then, now)
-        # What `at` reads lies between the counters of the store's lines before and after that instant.
-        for entry in self.record.entries("looked"):
-            output = (self.record.hurt / "guests" / entry["store"] / "stdout").read_text()
-            lines = [tuple(map(int, each)) for each in re.findall(r"(\d+) syncing \S+ (\d+)\n", output)]
-            instant = EPOCH * 10**9 + entry["instant"]
-            before = [counter for at, counter in lines if at < instant][-1]
-            after = next(counter for at, counter in lines if at > instant + LOOK_NS)
-            self._expect(Promise.STATE, before <= entry["counter"] <= after, entry, before, after)
 
     def _check_clients(self) -> None:
         counters: dict[tuple[str, str], list[Call]] = defaultdict(list)

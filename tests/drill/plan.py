@@ -51,7 +51,7 @@ class Plan:
     sync_microseconds: int
     steps: list[str]
     has_real_disks: bool = False
-    has_extras: bool = False  # Second cards, drawn and aimed faults, a saved state, and `replay`, `judge` and `at`.
+    has_extras: bool = False  # Second cards, drawn and aimed faults, and a saved state.
     clients: int = 4
     sites: int = 6  # They hang on one hub. Guests that share one make a run very slow if they are parted.
 

@@ -15,7 +15,7 @@ from random import Random
 from drill.desk import SECOND, Desk, GiveUp
 from drill.faults import FAULTS, LOSSY_FAULTS, inflict
 from drill.machines import BUILD, ROOT, SIMCLOCK, Command, Machine, cut, prepare_namespaces, shell
-from drill.plan import SAVED_AT_MS, SECONDS_PER_STEP, SENT_FILE, STORES, outages_of, scenario_of
+from drill.plan import SAVED_AT_MS, SECONDS_PER_STEP, SENT_FILE, scenario_of
 from drill.record import Record
 
 HOST_TIMEOUT = 3
@@ -276,22 +276,6 @@ class Trial:
         keep_results(desk.folder, self.record.hurt)
         desk.collect_without_each([[host] for host in self.hosts])
 
-    def look_back(self) -> None:
-        """With the commands that take a finished run."""
-        desk = self.desk
-        desk.finish(desk.machine.start("judge", desk.folder, "--scenario", ROOT / "scenario.yaml"), 0)
-        desk.finish(desk.machine.start("replay", desk.folder, "--cores", 1), 0)
-        # The stores are up again by then.
-        instant_ms = min(outages_of(self.plan).rack) + 1000
-        for store in STORES:
-            words = ["od", "-An", "-N8", "-td8", "/wal/counter"]
-            command = desk.machine.start("at", desk.folder, f"{instant_ms}ms", store, "--cores", 1, "--", *words)
-            desk.finish(command, 0)
-            self.record.note(
-                "looked", store=store, instant=instant_ms * 10**6, counter=int(command.text().split()[-1])
-            )
-        desk.finish(desk.machine.start("verify", desk.folder), 0)
-
     def carry_out(self) -> None:
         self.begin()
         for number, step in enumerate(self.plan.steps):
@@ -301,8 +285,6 @@ class Trial:
             getattr(self, step)()
         self.dice.seed(f"{self.plan.seed} end")
         self.end()
-        if self.plan.has_extras and self.plan.guests != "measured":
-            self.look_back()
         self.record.note("done")
 
 

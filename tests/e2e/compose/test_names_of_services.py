@@ -103,7 +103,7 @@ def test_the_others_hear_after_100_ms_that_a_service_has_stopped(simclock, vm_ke
     scenario = project({"db": service("sleep 100"), "watcher": service(poll)}, events=[{"at": "350ms", "crash": "db"}])
     scenario["x-simclock"]["guests"]["watcher"] = {"expect": 0, **ASKERS[own]}
     runs = [simclock.run(scenario, images="images", cores=cores) for cores in (1, 2)]
-    assert 0.45 < float(simclock("logs", runs[0].dir, no_events=True).stdout.split()[0]) < 0.48
+    assert 0.45 < float(simclock("logs", runs[0].dir).stdout.split()[0]) < 0.48
     assert runs[0].digest == runs[1].digest
 
 

@@ -57,7 +57,7 @@ def system(simclock, commands, of_db=None, set_up=SET_UP, events=(), **settings)
 def lives_in(simclock, results):
     """One that never printed its end lasts until the conductor said that it was gone."""
     lives, open_ones = [], {}
-    for at, guest, _, *words in map(str.split, simclock("logs", results, no_events=True).stdout.splitlines()):
+    for at, guest, _, *words in map(str.split, simclock("logs", results).stdout.splitlines()):
         if words[0] == "begin":
             open_ones[guest, words[1], words[2]] = float(at)
         gone = [key for key in open_ones if key[1] == words[0] and {"killed,", "down"} & set(words)][:1]

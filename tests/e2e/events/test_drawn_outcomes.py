@@ -106,7 +106,7 @@ class Seen:
 
     def __init__(self, run):
         self.lines = collections.defaultdict(list)
-        for at, guest, _, *words in map(str.split, run.tool("logs", run.dir, no_events=True).stdout.splitlines()):
+        for at, guest, _, *words in map(str.split, run.tool("logs", run.dir).stdout.splitlines()):
             self.lines[guest, words[0]].append((int(at.replace(".", "")), *words[1:]))
         self.packets = collections.defaultdict(list)
         for row in run.trace(guest="pinger"):

@@ -22,11 +22,7 @@ def test_one_line_kills_etcds_leader_again_and_again(simclock):
         "events": [{"at": "4s", "every": "5s", "count": 4, "kill": leader, "for": "3s"}],
     }
     run = simclock.run(scenario)
-    lines = [
-        line.split()
-        for line in simclock("logs", run.dir, no_events=True).stdout.splitlines()
-        if "became leader at" in line
-    ]
+    lines = [line.split() for line in simclock("logs", run.dir).stdout.splitlines() if "became leader at" in line]
     kills = happened(run, "kill")
     assert kills == [(at, [words[1] for words in lines if float(words[0]) < at][-1]) for at in (4, 9, 14, 19)]
     assert all(one[1] != next_one[1] for one, next_one in zip(kills, kills[1:]))
@@ -224,7 +220,7 @@ def test_a_change_of_drift_bends_the_clocks_and_the_waits_with_them(simclock):
     script = "import select; until(1); select.select([], [], [], 4); print(time.monotonic() - 100)"
     events = [{"at": "2s", "guest": "a", "set": {"clock": {"drift": "-10%"}}, "for": "2s"}]
     run = simclock.run({"duration": "20s", "guests": {"a": python(script)}, "events": events})
-    true_time, *_, own_time = simclock("logs", run.dir, no_events=True).stdout.split()
+    true_time, *_, own_time = simclock("logs", run.dir).stdout.split()
     assert (float(true_time), float(own_time)) == approx((5.2, 5), abs=0.005)
 
 
@@ -245,7 +241,7 @@ def test_a_change_of_drift_leaves_the_disk_and_the_link_their_times(simclock):
             {"at": "1s", "guest": list(guests), "set": {"clock": {"drift": drift}}},
         ]
         run = simclock.run({"duration": "60s", "guests": guests, "events": events})
-        return {name: float(simclock("logs", run.dir, name, no_events=True).stdout.split()[0]) for name in guests}
+        return {name: float(simclock("logs", run.dir, name).stdout.split()[0]) for name in guests}
 
     steady = times_printed("0ppm")
     assert min(steady.values()) > 5
@@ -300,10 +296,7 @@ def test_a_signal_that_came_in_a_pause_is_taken_before_the_next_call(simclock, c
     ]
     guests = {name: {**guest, "cpu": cpu, "expect": "any"} for name, guest in guests.items()}
     run = simclock.run({"duration": "22ms", "end_early": False, "guests": guests, "events": events})
-    lines = [
-        (float(words[0]), words[1])
-        for words in map(str.split, simclock("logs", run.dir, no_events=True).stdout.splitlines())
-    ]
+    lines = [(float(words[0]), words[1]) for words in map(str.split, simclock("logs", run.dir).stdout.splitlines())]
     assert {name for at, name in lines if at < 0.005} == set(guests)
     assert {name for at, name in lines if 0.005 < at < 0.02} == set()
     assert {name for at, name in lines if at >= 0.02} == {"stopped", "threads"}
@@ -314,4 +307,4 @@ def test_a_timer_that_came_due_in_a_pause_signals_before_the_next_call(simclock,
     source = c_source("events/timer_came_due_pause_signals.c")
     guests = {"a": {"run": compile_c(simclock, source, "-w"), "cpu": cpu}}
     run = simclock.run({"duration": "1s", "guests": guests, "events": [{"at": "5ms", "pause": "a", "for": "20ms"}]})
-    assert 0.004 < float(simclock("logs", run.dir, no_events=True).stdout.splitlines()[-1].split()[0]) <= 0.005
+    assert 0.004 < float(simclock("logs", run.dir).stdout.splitlines()[-1].split()[0]) <= 0.005

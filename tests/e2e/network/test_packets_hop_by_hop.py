@@ -25,7 +25,7 @@ def bursts(simclock):
 
 
 def check_against_the_model(simclock, drawn, run):
-    rows = (line.split() for line in simclock("logs", run.dir, no_events=True).stdout.splitlines())
+    rows = (line.split() for line in simclock("logs", run.dir).stdout.splitlines())
     lines = [(int(row[0].replace(".", "")), row[1], row[3]) for row in rows if row[2] == "stdout"]
     trace, hops = run.trace(), run.trace(format="hops")
     # Only the hops are in the order in which a guest wrote the packets of one instant.

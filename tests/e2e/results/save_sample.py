@@ -50,7 +50,7 @@ def saved_at_the_gate(run):
 def test_full(simclock):
     run = simclock.run(scenario(), hosts=3, cores=1, placement="spread", set="trace=full")
     keep(run.dir, "full", "agents")
-    export(simclock, run, "logs --no-events", "logs.txt")
+    export(simclock, run, "logs", "logs.txt")
     for format in "csv", "pcap", "grants", "links":
         export(simclock, run, f"trace --format {format}", f"trace.{format}")
 

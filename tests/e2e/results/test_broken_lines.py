@@ -40,7 +40,7 @@ def test_a_followed_log_keeps_a_stump_apart(simclock, scenario):
     with simclock.held_at(0.5):
         run = simclock.start(scenario)
         wait_for(lambda: run.progress, "the run to begin")
-        follower = simclock.spawn(["logs", "--follow", "--no-events", run.dir], stdout=subprocess.PIPE, text=True)
+        follower = simclock.spawn(["logs", "--follow", run.dir], stdout=subprocess.PIPE, text=True)
         first = follower.stdout.readline()
     run.wait()
     lines = [line.split(maxsplit=3) for line in [first, *follower.stdout]]

@@ -135,12 +135,9 @@ def test_output_of_one_round_is_cut_into_segments(simclock):
     guests = {"g": {"count": 4, "cpu": "free", "run": "dd if=/dev/zero bs=1M count=24 status=none"}}
     run = simclock.run({"duration": "1s", "guests": guests}, cores=1)
     tapes = b"".join(tape.read_bytes() for tape in run.dir.glob("records/*.tape"))
-    texts = [bytes(Segment(whole).column("output_text").data) for _, _, whole in whole_segments(tapes)]
-    assert sum(text.count(0) for text in texts) == 96 << 20
-    # The column also has the notes of each process's start and end, which `judge` needs.
-    notes = b"".join(texts).replace(b"\0", b"")
-    assert notes.count(b"begun: 0") == notes.count(b"finished: 0") == 4 and len(notes) == 4 * len("begun: 0finished: 0")
-    assert max(map(len, texts)) < 32 << 20
+    texts = [len(Segment(whole).column("output_text").data) for _, _, whole in whole_segments(tapes)]
+    assert sum(texts) == 96 << 20
+    assert max(texts) < 32 << 20
 
 
 def test_many_guests_on_one_router_are_planned_in_little_memory(simclock):

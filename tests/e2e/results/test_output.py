@@ -2,7 +2,6 @@
 
 import os
 import pty
-import subprocess
 
 import pytest
 
@@ -59,24 +58,3 @@ def test_the_logs_of_one_guest_read_no_other_workers_tape(simclock):
         (simclock("logs", run.dir, guest, status=None) for guest in ["g0", "g1"]), key=lambda done: done.returncode
     )
     assert (readable.returncode, lost.returncode) == (0, 1) and readable.stdout in whole
-
-
-def test_logs_show_events_among_the_lines_also_while_they_follow_a_run(simclock):
-    ticking = {"run": ["sh", "-c", "while sleep 1; do echo tick; done"], "expect": "running"}
-    events = [{"at": "1500ms", "pause": "a", "for": "200ms"}, {"at": "2500ms", "partition": ["b", "c"]}]
-    scenario = {"duration": "3s", "guests": {name: ticking for name in "abc"}, "events": events}
-    with simclock.held_at(2):
-        run = simclock.start(scenario)
-        follower = simclock.spawn(["logs", "--follow", run.dir, "a"], stdout=subprocess.PIPE, text=True)
-        followed = [follower.stdout.readline() for _ in range(2)]
-        assert followed[1].split() == "1.500000000 a event Paused a".split()
-    followed += follower.stdout.readlines()
-    assert "".join(followed) == simclock("logs", run.wait().dir, "a").stdout
-
-    def shown(*words, **options):
-        return [line.split(maxsplit=3)[3] for line in simclock("logs", run.dir, *words, **options).stdout.splitlines()]
-
-    assert shown("a") == ["tick", "Paused a", "Resumed a", "tick"]
-    assert shown("b") == ["tick", "tick", "Partition: b | c"]
-    assert shown(until="1600ms", **{"from": "1400ms"}) == ["Paused a"]
-    assert shown(no_events=True) == 6 * ["tick"]

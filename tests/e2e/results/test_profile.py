@@ -105,7 +105,7 @@ def test_a_hosts_crash_during_the_replay_loses_no_stacks(simclock, monkeypatch):
     monkeypatch.setenv("TMPDIR", str(simclock.folder))
     with simclock.held_at(0.6):
         replay = simclock.spawn(["profile", run.dir, "g0", "--hosts=4", "--cores=1"], stdout=subprocess.PIPE, text=True)
-        hosts = wait_for(lambda: live_glob(simclock.folder, "simclock-replay-*/replay/hosts.json"), "the replay")[0]
+        hosts = wait_for(lambda: live_glob(simclock.folder, "simclock-profile-*/replay/hosts.json"), "the replay")[0]
         wait_for(lambda: any(line["checkpoint_ns"] >= 4e8 for line in read_progress(hosts.parent)), "a checkpoint")
         os.kill(json.loads(hosts.read_text())[0]["pid"], signal.SIGKILL)
     lines = replay.communicate(timeout=PATIENCE)[0].splitlines()

@@ -145,9 +145,9 @@ def test_logs_merge_output_and_can_follow_a_run(simclock):
     lines = [line.split(maxsplit=3) for line in followed.splitlines()]
     times = [Decimal(line[0]) for line in lines]
     assert times == sorted(times)
-    assert {line[1] for line in lines if line[2] != "event"} == {"db", "load", "pinger", "talker"}
+    assert {line[1] for line in lines} == {"db", "load", "pinger", "talker"}
     assert ["talker", "stderr", "trouble"] in [line[1:] for line in lines]
-    only_pinger = simclock("logs", run.dir, "ping*", no_events=True).stdout.splitlines()
+    only_pinger = simclock("logs", run.dir, "ping*").stdout.splitlines()
     assert [line.partition(" stdout ")[2] for line in only_pinger] == run.stdout("pinger").splitlines()
 
 

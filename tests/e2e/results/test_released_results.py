@@ -41,12 +41,12 @@ def test_the_audit_passes_with_the_digest_of_the_time(simclock, release, run, ch
 @pytest.mark.parametrize(
     "run, words, expected",
     [
-        ("full", "logs --no-events", "logs.txt"),
+        ("full", "logs", "logs.txt"),
         ("full", "trace", "trace.csv"),
         ("full", "trace --format pcap", "trace.pcap"),
         ("full", "trace --format grants", "trace.grants"),
         ("full", "trace --format links", "trace.links"),
-        ("recovered", "logs --no-events", "logs.txt"),
+        ("recovered", "logs", "logs.txt"),
         ("recovered", "trace", "trace.csv"),
         ("recovered", "trace --format pcap", "headers.pcap"),
     ],

@@ -73,7 +73,7 @@ def test_a_cut_off_etcd_leader_is_replaced_and_its_lease_expires_on_time(simcloc
     run = simclock.run(CORVID / "etcd-partition.yaml", set=["vars.groups=2", "vars.seconds=25"])
 
     def times(pattern, guests=("member1", "member2", "holder1")):
-        lines = simclock("logs", run.dir, *guests, "--from", "20s", no_events=True).stdout.splitlines()
+        lines = simclock("logs", run.dir, *guests, "--from", "20s").stdout.splitlines()
         return [float(line.split()[0]) for line in lines if re.search(pattern, line)]
 
     # A follower waits 10 to 19 ticks of 100 ms, counted from the last heartbeat, which was up to a tick before the cut.

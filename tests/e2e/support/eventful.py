@@ -34,5 +34,5 @@ def instants(run, action):
 
 def printed_at(run, guest, text):
     """The nanosecond of each of the guest's lines that holds the text."""
-    lines = [line.split(maxsplit=2) for line in run.tool("logs", run.dir, no_events=True).stdout.splitlines()]
+    lines = [line.split(maxsplit=2) for line in run.tool("logs", run.dir).stdout.splitlines()]
     return [int(words[0].replace(".", "")) for words in lines if words[1] == guest and text in words[2]]

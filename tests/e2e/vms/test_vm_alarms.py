@@ -13,9 +13,7 @@ def test_an_alarm_that_came_due_in_a_pause_is_handled_before_the_next_call(simcl
     guests = {f"box{number}": guest for number in range(4)}
     events = [{"at": f"{3000 + 2 * number}us", "pause": name, "for": "50ms"} for number, name in enumerate(guests)]
     run = simclock.run({"duration": "1s", "guests": guests, "events": events})
-    late = [
-        line for line in simclock("logs", run.dir, no_events=True).stdout.splitlines() if float(line.split()[0]) > 0.05
-    ]
+    late = [line for line in simclock("logs", run.dir).stdout.splitlines() if float(line.split()[0]) > 0.05]
     # One of them may have been inside its call.
     assert len(late) <= 1
 

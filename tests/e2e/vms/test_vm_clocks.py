@@ -65,7 +65,7 @@ def test_a_drifting_clock_follows_the_arithmetic_through_changes_a_pause_and_a_p
         spans = zip(changes, changes[1:])
         return 100 + sum(max(min(true, end) - at, 0) * (1 + rate) for (at, rate), (end, _) in spans)
 
-    lines = [line.split() for line in simclock("logs", run.dir, no_events=True).stdout.splitlines()]
+    lines = [line.split() for line in simclock("logs", run.dir).stdout.splitlines()]
     rows = [(float(true), float(own), float(offset)) for true, *_, own, offset in lines]
     assert len(rows) > 10
     for true, own, offset in rows:
