@@ -1,5 +1,7 @@
 # Tests changed in 0.16.0
 
+**The new features were later [taken out](../decisions/study/features-taken-out.md), with their tests.** The tests that got `--no-events`, the segments' test, the profile's test and the plot's test are again those of 0.15.0.
+
 A model that had written none of these changes judged each by reading, and all the judgements are model-labelled. [Its own changes](#changed-by-the-model-that-judged) have had no second reader.
 
 ## The storm's cluster file

@@ -1,5 +1,7 @@
 # Keeping and explaining a failure
 
+**`replay`, `explain`, `at` and the nearby runs of `shrink` were [taken out](features-taken-out.md) before 0.16.0.** Commit 299ab9cb has the code.
+
 ## Problem
 A shrunk failure of NATS passed, with the bug still there, once its program was moved or an idle guest added. Nothing said when a run had gone wrong:
 by hand, a bisection put one bug at 16.8 s, where its check spoke at 57 s. And there was no way to look into a guest at an instant.

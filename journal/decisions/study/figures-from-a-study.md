@@ -1,5 +1,7 @@
 # Figures from a study
 
+**`judge`, the new kinds of metric, and studies' intervals and charts were [taken out](features-taken-out.md) before 0.16.0.** Commit 299ab9cb has the code.
+
 ## Problem
 A storage study took all its latency figures outside simclock. A metric could read only the whole of the output, could not be added after the run, and had no interval.
 
