@@ -6,7 +6,7 @@ add_custom_target(completion ALL DEPENDS ${completion})
 add_dependencies(programs completion)
 
 # simclock looks for the others beside itself.
-install(TARGETS simclock simclock-worker simclock-carrier simclock-tester DESTINATION bin)
+install(TARGETS simclock simclock-worker simclock-carrier DESTINATION bin)
 install(FILES ${completion} DESTINATION share/bash-completion/completions RENAME simclock)
 install(FILES simclock-agent.service DESTINATION lib/systemd/system)
 install(FILES scenario.schema.json DESTINATION share/simclock)

@@ -17,16 +17,6 @@ class Random {
 
   uint64_t next() { return mix64(state_ += 0x9e3779b97f4a7c15); }
 
-  // Sets it on another course, unless `salt` is 0.
-  void stir(uint64_t salt) { state_ += salt; }
-  // A stream for one draw, which takes the place of this one's next.
-  Random branch(uint64_t salt) {
-    Random own = *this;
-    own.stir(salt);
-    next();
-    return own;
-  }
-
   // In [0, bound).
   uint64_t below(uint64_t bound) { return static_cast<uint64_t>((static_cast<__uint128_t>(next()) * bound) >> 64); }
 

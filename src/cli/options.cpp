@@ -10,7 +10,6 @@
 #include "cli/vm_kernel.h"
 #include "cluster/transport/run_id.h"
 #include "scenario/cluster_file.h"
-#include "scenario/conductor.h"
 #include "scenario/document/input_log.h"
 #include "scenario/limits.h"
 #include "scenario/units.h"
@@ -92,15 +91,9 @@ scenario::Scenario ScenarioOptions::load(const ClusterOptions& hosts) const {
   const auto copies = [](const auto& guest) {
     return std::ranges::any_of(guest.mounts, &scenario::GuestMount::is_copy);
   };
-  const auto bundle_own_program = [&](const char* name) {
-    const auto program = std::filesystem::read_symlink("/proc/self/exe").parent_path() / name;
-    loaded.bundle.push_back({std::filesystem::canonical(program), name});
-  };
   if (std::ranges::any_of(loaded.guests, copies)) {
-    bundle_own_program(scenario::kBundledCarrier);
-  }
-  if (scenario::conductor_of(loaded) != nullptr) {
-    bundle_own_program(scenario::kBundledTester);
+    const auto carrier = std::filesystem::read_symlink("/proc/self/exe").parent_path() / scenario::kBundledCarrier;
+    loaded.bundle.push_back({std::filesystem::canonical(carrier), scenario::kBundledCarrier});
   }
   return loaded;
 }

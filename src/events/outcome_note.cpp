@@ -51,25 +51,4 @@ std::optional<OutcomeNote> OutcomeNote::parse(std::string_view note) {
   return OutcomeNote{{track - 1, rank}, static_cast<Outcome>(std::ranges::find(kNames, name) - kNames.begin())};
 }
 
-std::string StrikeNote::text() const {
-  return fmt::format("strike: {} {} {}; {}", static_cast<int>(kind), value, cause, aim.text());
-}
-
-std::optional<StrikeNote> StrikeNote::parse(std::string_view note) {
-  static const RE2 kForm(R"(strike: (\d+) (\d+) ([^;]*); (.*))");
-  StrikeNote strike;
-  uint32_t kind = 0;
-  std::string rest;
-  if (!RE2::FullMatch(std::string(note), kForm, &kind, &strike.value, &strike.cause, &rest)) {
-    return std::nullopt;
-  }
-  const std::optional<OutcomeNote> aim = OutcomeNote::parse(rest);
-  if (!aim || kind > static_cast<uint32_t>(GuestEvent::Kind::kRejoin)) {
-    return std::nullopt;
-  }
-  strike.aim = *aim;
-  strike.kind = static_cast<GuestEvent::Kind>(kind);
-  return strike;
-}
-
 }  // namespace simclock::events

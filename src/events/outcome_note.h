@@ -42,17 +42,6 @@ struct OutcomeNote {
   static std::optional<OutcomeNote> parse(std::string_view note);
 };
 
-// What a guest has done to itself for the `upon` at that place, or the end of that.
-struct StrikeNote {
-  OutcomeNote aim;
-  scenario::GuestEvent::Kind kind = scenario::GuestEvent::Kind::kCrash;
-  uint32_t value = 0;
-  std::string cause;
-
-  [[nodiscard]] std::string text() const;
-  static std::optional<StrikeNote> parse(std::string_view note);
-};
-
 // The guest has started during a pause.
 inline constexpr std::string_view kStillPausedNote = "still paused";
 // It follows the outcome of an `exec` whose command has had to wait until now, for the end of a pause.

@@ -99,12 +99,6 @@ void OutputWatcher::read_note(GuestId guest, Instant at, std::string_view note, 
     so_far.strands[writer->is_error_stream ? 1 : 0] = writer->strand;
   } else if (const auto sign = signs_by_note_.find({guest, note}); sign != signs_by_note_.end()) {
     post(sign->second, Sighting::for_sign(at), so_far);
-  } else if (watches(guest) && AssertionNote::parse(note) && note.find("\"antithesis_setup\"") != std::string::npos) {
-    for (const Watch* watch : watches_of_.at(guest)) {
-      if (watch->sign && watch->pattern->pattern() == scenario::kSetUpPattern) {
-        post(*watch->sign, Sighting::for_sign(at), so_far);
-      }
-    }
   }
 }
 

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/error.h"
-#include "scenario/cards.h"
 
 namespace simclock::events {
 namespace {
@@ -13,7 +12,7 @@ using scenario::GuestEvent;
 using scenario::GuestSettings;
 using Kind = GuestEvent::Kind;
 
-void apply(const scenario::SettingsChange& change, GuestSettings& to) {
+void apply(const scenario::SettingsChange& change, bool has_own_upload, GuestSettings& to) {
   const GuestSettings& from = change.values;
   const auto copy = [&](std::string_view key, const auto& value, auto& target) {
     if (std::ranges::find(change.keys, key) != change.keys.end()) {
@@ -38,58 +37,29 @@ void apply(const scenario::SettingsChange& change, GuestSettings& to) {
     ensure(target != to.disks.end(), "an event changes only disks that its guest has");
     copy_disk("disks." + changed.name + ".", changed.settings, target->settings);
   }
+  for (const auto link : {&GuestSettings::downlink, &GuestSettings::uplink}) {
+    copy("access.latency", (from.*link).latency, (to.*link).latency);
+    copy("access.jitter", (from.*link).jitter, (to.*link).jitter);
+    copy("access.loss", (from.*link).loss, (to.*link).loss);
+    copy("access.queue", (from.*link).queue, (to.*link).queue);
+    copy("access.ecn", (from.*link).ecn, (to.*link).ecn);
+    copy("access.down", (from.*link).down, (to.*link).down);
+  }
+  copy("access.reorder", from.downlink.reorder, to.downlink.reorder);
+  copy("access.reorder_delay", from.downlink.reorder_delay, to.downlink.reorder_delay);
+  copy("access.duplicate", from.downlink.duplicate, to.downlink.duplicate);
+  copy("access.bandwidth", from.downlink.bandwidth, to.downlink.bandwidth);
+  if (!has_own_upload || !change.sets(scenario::SettingsChange::kSparesUpload)) {
+    copy("access.bandwidth", from.uplink.bandwidth, to.uplink.bandwidth);
+  }
+  copy("access.upload", from.uplink.bandwidth, to.uplink.bandwidth);
   copy("clock.offset", from.clock.offset, to.clock.offset);
   copy("clock.drift", from.clock.drift_ppb, to.clock.drift_ppb);
   copy("dns.latency", from.dns.latency, to.dns.latency);
   copy("dns.errors", from.dns.errors, to.dns.errors);
   copy("dns.loss", from.dns.loss, to.dns.loss);
   copy("cpu.speed", from.speed_thousandths, to.speed_thousandths);
-  copy("cpu.stalls", from.thread_stalls, to.thread_stalls);
   copy("cpu.quota", from.quota_thousandths, to.quota_thousandths);
-}
-
-// One card's link, under the changes that hold.
-scenario::CardSettings link_under(std::span<const uint32_t> changes, const scenario::Scenario& scenario,
-                                  scenario::CardId card) {
-  using scenario::CardSettings;
-  const scenario::Cards cards(scenario);
-  const std::string prefix = cards.key_of_link(card);
-  CardSettings to{cards.is_first(card) ? 0 : cards.further(card).subnet, cards.downlink(card), cards.uplink(card)};
-  bool has_own_upload = cards.unequal_uplink(card).has_value();
-  bool is_router_down = false;
-  for (const uint32_t place : changes) {
-    const scenario::SettingsChange& change = scenario.changes[place];
-    if (!change.sets_any_under(prefix)) {
-      continue;
-    }
-    const CardSettings from = cards.is_first(card)
-                                  ? CardSettings{0, change.values.downlink, change.values.uplink}
-                                  : *std::ranges::find(change.values.cards, to.subnet, &CardSettings::subnet);
-    const auto copy = [&](std::string_view key, const auto& value, auto& target) {
-      target = change.sets(prefix + std::string(key)) ? value : target;
-    };
-    for (const auto link : {&CardSettings::downlink, &CardSettings::uplink}) {
-      copy("latency", (from.*link).latency, (to.*link).latency);
-      copy("jitter", (from.*link).jitter, (to.*link).jitter);
-      copy("loss", (from.*link).loss, (to.*link).loss);
-      copy("queue", (from.*link).queue, (to.*link).queue);
-      copy("ecn", (from.*link).ecn, (to.*link).ecn);
-      copy("down", (from.*link).down, (to.*link).down);
-    }
-    copy("reorder", from.downlink.reorder, to.downlink.reorder);
-    copy("reorder_delay", from.downlink.reorder_delay, to.downlink.reorder_delay);
-    copy("duplicate", from.downlink.duplicate, to.downlink.duplicate);
-    copy("bandwidth", from.downlink.bandwidth, to.downlink.bandwidth);
-    if (!has_own_upload || (cards.is_first(card) && !change.sets(scenario::SettingsChange::kSparesUpload))) {
-      copy("bandwidth", from.uplink.bandwidth, to.uplink.bandwidth);
-    }
-    copy("upload", from.uplink.bandwidth, to.uplink.bandwidth);
-    copy(scenario::SettingsChange::kRouterDown, from.downlink.down, is_router_down);
-    has_own_upload |= change.sets(prefix + "upload");
-  }
-  to.downlink.down |= is_router_down;
-  to.uplink.down |= is_router_down;
-  return to;
 }
 
 CueId cue_of(const GuestEvent& event) { return event.cued.cue; }
@@ -117,12 +87,15 @@ bool is_forecast(const scenario::Scenario& scenario, const GuestEvent& event) {
 }
 
 bool ends_when_settled(const scenario::Scenario& scenario) {
-  return scenario.ends_early && std::ranges::any_of(scenario.guests, &scenario::Guest::is_awaited);
+  return scenario.ends_early && std::ranges::any_of(scenario.guests, [](const scenario::Guest& guest) {
+           return std::ranges::any_of(guest.processes, [](const scenario::Process& process) {
+             return process.role == scenario::Process::Role::kRun && process.expect.awaited();
+           });
+         });
 }
 
 bool starts_programs(const GuestEvent& event) {
-  return (event.kind == Kind::kStart || event.kind == Kind::kRecover || event.kind == Kind::kExec) &&
-         !event.is_optional;
+  return event.kind == Kind::kStart || event.kind == Kind::kRecover || event.kind == Kind::kExec;
 }
 
 bool Timeline::is_to_come(const GuestEvent& event, const scenario::Guest& guest) const {
@@ -138,10 +111,9 @@ bool Timeline::has_more(const scenario::Guest& guest) const {
 }
 
 bool Timeline::may_start_programs(const scenario::Guest& guest) const {
-  return std::ranges::any_of(
-             std::span(guest.events).subspan(next_),
-             [&](const GuestEvent& event) { return starts_programs(event) && is_to_come(event, guest); }) ||
-         std::ranges::any_of(strikes_, [](const auto& strike) { return starts_programs(strike.second.event); });
+  return std::ranges::any_of(std::span(guest.events).subspan(next_), [&](const GuestEvent& event) {
+    return starts_programs(event) && is_to_come(event, guest);
+  });
 }
 
 void Timeline::note_cue(const scenario::Guest& guest, CueId cue, Instant at) {
@@ -192,12 +164,6 @@ const GuestEvent& Timeline::peek(const scenario::Guest& guest) const {
 std::optional<Timeline::Turn> Timeline::take_turn(const scenario::Guest& guest) {
   if (std::exchange(owes_pause_, false)) {
     return Turn{{.at = reached_, .kind = Kind::kPause}};
-  }
-  if (next_at(guest) < next_listed_at(guest)) {
-    Turn strike = std::move(strikes_.extract(strikes_.begin()).mapped());
-    reached_ = strike.event.at;
-    strike.outcome = follow(strike.event, guest);
-    return strike;
   }
   const EventPlace place = EventPlace::of(peek(guest), guest);
   GuestEvent event = peek(guest);
@@ -262,9 +228,15 @@ Outcome Timeline::follow(const GuestEvent& event, const scenario::Guest& guest) 
 
 GuestSettings Timeline::settings(const scenario::Scenario& scenario, GuestId guest) const {
   GuestSettings settings = scenario.guests[guest].first_settings();
+  bool has_own_upload = scenario.guests[guest].unequal_uplink.has_value();
+  bool is_router_down = false;
   for (const uint32_t change : changes_) {
+    if (scenario.changes[change].sets(scenario::SettingsChange::kRouterDown)) {
+      is_router_down = scenario.changes[change].values.downlink.down;
+    }
     const Duration offset = settings.clock.offset;
-    apply(scenario.changes[change], settings);
+    apply(scenario.changes[change], has_own_upload, settings);
+    has_own_upload |= scenario.changes[change].sets("access.upload");
     // Cues may fall in any order, and a clock never goes back.
     settings.clock.offset = std::max(settings.clock.offset, offset);
   }
@@ -274,13 +246,8 @@ GuestSettings Timeline::settings(const scenario::Scenario& scenario, GuestId gue
     disk.is_spread_a_fault = disk.spread != first.spread;
     disk.are_stalls_a_fault = disk.stalls != first.stalls;
   }
-  const scenario::CardSettings first = link_under(changes_, scenario, guest);
-  settings.downlink = first.downlink;
-  settings.uplink = first.uplink;
-  const scenario::Cards cards(scenario);
-  for (const scenario::Card& card : cards.further_of(guest)) {
-    settings.cards.push_back(link_under(changes_, scenario, cards.id_of(card)));
-  }
+  settings.downlink.down |= is_router_down;
+  settings.uplink.down |= is_router_down;
   return settings;
 }
 

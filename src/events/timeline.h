@@ -4,7 +4,6 @@
 #include <optional>
 #include <set>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "events/decisions.h"
@@ -19,8 +18,7 @@ namespace simclock::events {
 class Timeline {
  public:
   [[nodiscard]] Instant next_at(const scenario::Guest& guest) const {
-    return owes_pause_ ? reached_
-                       : std::min(next_listed_at(guest), strikes_.empty() ? kNever : strikes_.begin()->first);
+    return owes_pause_ ? reached_ : std::min(next_fixed_at(guest), coming_.empty() ? kNever : coming_.begin()->at);
   }
   [[nodiscard]] bool is_kept_down() const { return holds_.is_kept_down(); }
   [[nodiscard]] scenario::Version version() const { return version_; }
@@ -46,11 +44,7 @@ class Timeline {
     std::optional<EventPlace> place;  // A pause that is given again has none.
     // As far as the kills, pauses and crashes so far decide it.
     Outcome outcome = Outcome::kApplied;
-    std::string cause;  // Only of a strike, for people: what met its `upon`.
   };
-  // What a guest does to itself for an `upon`, or the end of that. Its place is that of the kAim. At one instant, these
-  // come after the scenario's events.
-  void add_strike(const Turn& strike) { strikes_.emplace(strike.event.at, strike); }
   // Moves past the next event, and gives it unless its pick is another guest's.
   std::optional<Turn> take_turn(const scenario::Guest& guest);
   // The same, but it gives only an event that changes something.
@@ -77,9 +71,6 @@ class Timeline {
   [[nodiscard]] Instant next_fixed_at(const scenario::Guest& guest) const {
     return next_ < guest.events.size() ? guest.events[next_].at : kNever;
   }
-  [[nodiscard]] Instant next_listed_at(const scenario::Guest& guest) const {
-    return std::min(next_fixed_at(guest), coming_.empty() ? kNever : coming_.begin()->at);
-  }
   [[nodiscard]] const scenario::GuestEvent& peek(const scenario::Guest& guest) const;
   [[nodiscard]] bool is_to_come(const scenario::GuestEvent& event, const scenario::Guest& guest) const;
   Outcome follow(const scenario::GuestEvent& event, const scenario::Guest& guest);
@@ -94,7 +85,6 @@ class Timeline {
   std::set<std::pair<uint32_t, Instant>> void_moves_;
   std::set<Coming> coming_;
   std::vector<uint32_t> changes_;  // In Scenario::changes, oldest first.
-  std::multimap<Instant, Turn> strikes_;
 };
 
 // The last of a guest's events: those that have a cue.

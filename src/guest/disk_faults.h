@@ -23,10 +23,8 @@ class Tear {
  public:
   static constexpr uint64_t kSectorBytes = 512;
 
-  Tear(const scenario::Scenario& scenario, const std::string& guest, Instant at)
-      : key_(Random(scenario.fault_seed + scenario::salt_at(scenario.reseeds, at),
-                    "tear " + guest + " " + std::to_string(to_ns(at)))
-                 .next()) {}
+  Tear(uint64_t fault_seed, const std::string& guest, Instant at)
+      : key_(Random(fault_seed, "tear " + guest + " " + std::to_string(to_ns(at))).next()) {}
 
   // For something that numbers its own sectors.
   [[nodiscard]] Tear of(uint64_t file) const { return Tear(mix64(key_ ^ mix64(file))); }

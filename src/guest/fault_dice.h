@@ -14,7 +14,6 @@ class FaultDice {
   FaultDice() = default;
   explicit FaultDice(std::string_view owner) : throws_(0, owner) {}
 
-  void stir(uint64_t salt) { throws_.stir(salt); }
   bool strikes(double chance, uint64_t fault_seed) {
     return chance > 0 && Random(fault_seed, as_text(bytes_of(throws_.next()))).chance(chance);
   }

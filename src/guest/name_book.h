@@ -21,18 +21,12 @@ inline constexpr uint16_t kClassOfAllGuests = 0xff00;
 // Every name and address that the guests have, at any time. A VM's init has one too.
 class NameBook {
  public:
-  struct Card {
-    std::string name;
-    Ipv4Address address;
-    SIMCLOCK_FIELDS(name, address)
-  };
   struct Entry {
     std::vector<std::string> names;      // Its own comes first.
     std::vector<Ipv4Address> addresses;  // As does the one that it begins with.
     scenario::ScopedNames scoped;
     bool is_service = false;  // Of a Compose project.
-    std::vector<Card> cards;  // Its further ones.
-    SIMCLOCK_FIELDS(names, addresses, scoped, is_service, cards)
+    SIMCLOCK_FIELDS(names, addresses, scoped, is_service)
   };
   // Whether a guest's names resolve just now.
   using IsListed = std::function<bool(GuestId)>;
@@ -52,10 +46,6 @@ class NameBook {
       }
       for (const Ipv4Address address : entries_[guest].addresses) {
         by_address_.emplace(address.value, guest);
-      }
-      for (const Card& card : entries_[guest].cards) {
-        by_address_.emplace(card.address.value, guest);
-        cards_by_name_.emplace(lower_case(card.name), card.address);
       }
     }
   }
@@ -93,10 +83,6 @@ class NameBook {
     const auto found = by_address_.find(address.value);
     return found == by_address_.end() ? std::nullopt : std::optional(found->second);
   }
-  [[nodiscard]] std::optional<Ipv4Address> find_card(std::string_view name) const {
-    const auto found = cards_by_name_.find(lower_case(name));
-    return found == cards_by_name_.end() ? std::nullopt : std::optional(found->second);
-  }
 
  private:
   using Guests = std::span<const GuestId>;
@@ -117,7 +103,6 @@ class NameBook {
   std::unordered_map<std::string, Names> by_network_;
   Names on_any_network_;
   std::unordered_map<uint32_t, GuestId> by_address_;
-  std::unordered_map<std::string, Ipv4Address> cards_by_name_;
 };
 
 }  // namespace simclock::guest

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "scenario/cards.h"
-
 namespace simclock::guest {
 namespace {
 
@@ -16,9 +14,6 @@ std::vector<NameBook::Entry> names_in(const scenario::Scenario& scenario) {
         NameBook::Entry{{guest.name}, {guest.address}, guest.scoped_names(), guest.container.has_value()});
     std::ranges::copy(guest.aliases, std::back_inserter(entry.names));
     std::ranges::copy(guest.later_addresses, std::back_inserter(entry.addresses));
-  }
-  for (const scenario::Card& card : scenario.cards) {
-    entries[card.guest].cards.push_back({card.name, card.address});
   }
   return entries;
 }
@@ -38,10 +33,6 @@ World::World(scenario::Scenario scenario, Folders folders, std::vector<GuestId> 
     }
     may_damage_packets_ |= scenario_.guests[id].kind == scenario::GuestKind::kVm;
   }
-}
-
-std::optional<GuestId> World::find_slowly(GuestId sender, Ipv4Address address) const {
-  return scenario::Cards(scenario_).for_address(sender, address) ? names_.find(address) : std::nullopt;
 }
 
 std::string World::scratch_folder_of(GuestId guest) const { return scratch_folder_in(folders_.scratch, guest); }

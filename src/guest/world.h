@@ -37,20 +37,12 @@ class World {
     const GuestId offset = address.value - first_address_;
     return offset < consecutive_ ? offset : names_.find(address);
   }
-  // The same, if that is another guest, and the sender is on the address's subnet.
-  [[nodiscard]] std::optional<GuestId> find_peer(GuestId sender, Ipv4Address address) const {
-    const GuestId offset = address.value - first_address_;
-    const GuestId found = offset < consecutive_ ? offset : find_slowly(sender, address).value_or(sender);
-    return found == sender ? std::nullopt : std::optional(found);
-  }
   // Whether `--strace` names this guest.
   [[nodiscard]] bool traces_calls_of(GuestId guest) const;
   // Links never damage a packet, but a VM can, as with `tc`.
   [[nodiscard]] bool may_damage_packets() const { return may_damage_packets_; }
 
  private:
-  [[nodiscard]] std::optional<GuestId> find_slowly(GuestId sender, Ipv4Address address) const;
-
   scenario::Scenario scenario_;
   Folders folders_;
   std::vector<GuestId> traced_guests_;

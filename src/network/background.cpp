@@ -44,7 +44,7 @@ double most_waiting_for(const scenario::LinkSpec& feeder, size_t mtu) {
 
 Background::Background(const BackgroundInflows& inflows, size_t mtu, const Random& random, const LinkHistory& history,
                        const events::Decisions& decisions)
-    : mtu_(mtu), random_(random), reseeds_(history.reseeds()) {
+    : mtu_(mtu), random_(random) {
   std::set<PortId> ports;
   for (const auto& [way, rates] : inflows) {
     ports.insert(way.begin(), way.end());
@@ -104,10 +104,7 @@ void Background::draw_until(Instant until, const std::optional<Newcomer>& newcom
 }
 
 void Background::begin_stretch(Instant latest, const std::optional<Newcomer>& newcomer) {
-  stretch_end_ = std::min(latest, scenario::next_reseed(reseeds_, drawn_until_));
-  if (scenario::next_reseed(reseeds_, drawn_until_ - 1ns) == drawn_until_) {
-    random_.stir(scenario::salt_at(reseeds_, drawn_until_));
-  }
+  stretch_end_ = latest;
   rate_ = 0;
   for (uint32_t index = 0; index < streams_.size(); ++index) {
     Stream& stream = streams_[index];

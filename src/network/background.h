@@ -122,7 +122,7 @@ class Background final : public BackgroundSource {
     uint32_t stream;
   };
 
-  // A stretch lasts until `latest`, or until a rate or a feeder changes, or a reseed comes.
+  // A stretch lasts until `latest`, or until a rate or a feeder changes.
   void begin_stretch(Instant latest, const std::optional<Newcomer>& newcomer);
   void skip_the_forgotten(Instant emptied, const scenario::LinkSpec& link);
   // Leaves the last of them in `arrivals_`.
@@ -137,7 +137,6 @@ class Background final : public BackgroundSource {
 
   size_t mtu_;
   Random random_;
-  std::span<const scenario::Reseed> reseeds_;
   std::vector<Feeder> feeders_;
   std::vector<Stream> streams_;
   Instant drawn_until_ = kStart;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <boost/pending/disjoint_sets.hpp>
 #include <list>
-#include <numeric>
 #include <tuple>
 
 #include "network/router_graph.h"
@@ -27,38 +26,26 @@ std::vector<Join> neighbouring_guests(const scenario::Scenario& scenario) {
   }
   const RouterGraph graph(scenario.network.routers.size(), scenario.network.links, latencies);
   std::vector<RouterGraph::Origin> origins;
-  const scenario::Cards cards(scenario);
-  for (scenario::CardId card = 0; card < cards.count(); ++card) {
-    origins.push_back({cards.router_of(card), cards.downlink(card).latency});
+  for (const auto& guest : scenario.guests) {
+    origins.push_back({guest.router, guest.access.latency});
   }
   const auto reach = graph.reach_from(origins);
 
   std::vector<Join> joins;
-  for (scenario::CardId card = 0; card < origins.size(); ++card) {
-    const auto& here = reach[origins[card].router];
-    joins.push_back({origins[card].head_start + here.distance, cards.guest_of(here.origin), cards.guest_of(card)});
-    joins.push_back({kForever, 0, cards.guest_of(card)});
+  for (GuestId guest = 0; guest < origins.size(); ++guest) {
+    const auto& here = reach[origins[guest].router];
+    joins.push_back({origins[guest].head_start + here.distance, here.origin, guest});
+    joins.push_back({kForever, 0, guest});
   }
   for (scenario::RouterId router = 0; router < graph.size(); ++router) {
     for (const auto& edge : graph.edges(router)) {
       if (reach[router].origin < reach[edge.to].origin) {
-        joins.push_back({reach[router].distance + edge.cost + reach[edge.to].distance,
-                         cards.guest_of(reach[router].origin), cards.guest_of(reach[edge.to].origin)});
+        joins.push_back({reach[router].distance + edge.cost + reach[edge.to].distance, reach[router].origin,
+                         reach[edge.to].origin});
       }
     }
   }
   return joins;
-}
-
-void rank_further_cards(const scenario::Cards& cards, GuestOrder& order) {
-  order.further_cards.resize(cards.count() - order.guests.size());
-  std::iota(order.further_cards.begin(), order.further_cards.end(), order.guests.size());
-  std::ranges::stable_sort(order.further_cards, {}, [&](scenario::CardId card) { return cards.router_of(card); });
-  order.ranks.resize(cards.count());
-  for (const scenario::CardId card : order.further_cards) {
-    order.ranks[card] = order.guests.size() + order.ranks_of_owners.size();
-    order.ranks_of_owners.push_back(order.ranks[cards.guest_of(card)]);
-  }
 }
 
 }  // namespace
@@ -101,7 +88,6 @@ GuestOrder order_guests(const scenario::Scenario& scenario) {
       order.gap_before.push_back(gap_before[guest]);
     }
   }
-  rank_further_cards(scenario::Cards(scenario), order);
   return order;
 }
 

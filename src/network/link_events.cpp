@@ -50,13 +50,9 @@ class RouterLinkEvents final : public LinkEvents {
 
 class AccessLinkEvents final : public LinkEvents {
  public:
-  AccessLinkEvents(const scenario::Scenario& scenario, const events::Decisions& decisions, GuestId guest, size_t card,
+  AccessLinkEvents(const scenario::Scenario& scenario, const events::Decisions& decisions, GuestId guest,
                    bool is_uplink)
-      : LinkEvents(scenario, decisions),
-        id_(guest),
-        guest_(scenario.guests[guest]),
-        card_(card),
-        is_uplink_(is_uplink) {
+      : LinkEvents(scenario, decisions), id_(guest), guest_(scenario.guests[guest]), is_uplink_(is_uplink) {
     for (const GuestEvent& event : events::cued_events(guest_)) {
       if (event.changes_settings() ||
           (is_uplink && (event.kind == GuestEvent::Kind::kKill || event.kind == GuestEvent::Kind::kStart))) {
@@ -77,14 +73,13 @@ class AccessLinkEvents final : public LinkEvents {
     const auto event = timeline_.take(scenario(), id_, decisions(), find_next());
     if (event && event->changes_settings()) {
       const scenario::GuestSettings settings = timeline_.settings(scenario(), id_);
-      change.spec = is_uplink_ ? settings.uplink_numbered(card_) : settings.downlink_numbered(card_);
+      change.spec = is_uplink_ ? settings.uplink : settings.downlink;
     }
     change.loses_power |= event && event->kind == GuestEvent::Kind::kKill && is_uplink_;
   }
 
   GuestId id_;
   const scenario::Guest& guest_;
-  size_t card_;  // Among the guest's.
   bool is_uplink_;
   events::Timeline timeline_;
 };
@@ -148,9 +143,7 @@ std::unique_ptr<LinkEvents> events_of_link(const scenario::Scenario& scenario, c
 std::unique_ptr<LinkEvents> events_of_access_link(const scenario::Scenario& scenario,
                                                   const events::Decisions& decisions, PortId port) {
   const PortNumbering numbering(scenario);
-  return std::make_unique<AccessLinkEvents>(scenario, decisions, numbering.guest_of(port),
-                                            numbering.cards().number_of(numbering.card_of(port)),
-                                            numbering.is_uplink(port));
+  return std::make_unique<AccessLinkEvents>(scenario, decisions, numbering.guest_of(port), numbering.is_uplink(port));
 }
 
 }  // namespace simclock::network

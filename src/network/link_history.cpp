@@ -7,10 +7,10 @@
 namespace simclock::network {
 namespace {
 
-Instant first_fixed_event(const scenario::Scenario& scenario, const scenario::Guest& guest,
-                          const std::string& key_of_link, bool is_uplink) {
+Instant first_fixed_event(const scenario::Scenario& scenario, const scenario::Guest& guest, bool is_uplink) {
+  const auto is_of_link = [](const std::string& key) { return key.starts_with("access."); };
   const auto first = std::ranges::find_if(guest.events, [&](const scenario::GuestEvent& event) {
-    return event.changes_settings() ? scenario.changes[event.value].sets_any_under(key_of_link)
+    return event.changes_settings() ? std::ranges::any_of(scenario.changes[event.value].keys, is_of_link)
                                     : is_uplink && event.kind == scenario::GuestEvent::Kind::kKill;
   });
   return first == guest.events.end() ? kNever : first->at;
@@ -56,9 +56,7 @@ LinkHistory::LinkHistory(const scenario::Scenario& scenario)
     const scenario::Guest& guest = scenario.guests[numbering_.guest_of(port)];
     first_access_events_.push_back(has_open_partition(port) || events::must_land_on_time(scenario, guest)
                                        ? kStart
-                                       : first_fixed_event(scenario, guest,
-                                                           numbering_.cards().key_of_link(numbering_.card_of(port)),
-                                                           numbering_.is_uplink(port)));
+                                       : first_fixed_event(scenario, guest, numbering_.is_uplink(port)));
   }
 }
 
@@ -104,7 +102,7 @@ bool LinkHistory::hears_cues(PortId port) const {
 template <class Measure>
 Duration LinkHistory::least_of(PortId port, Measure measure) const {
   if (numbering_.is_access(port)) {
-    return measure(numbering_.cards().fastest_access(numbering_.card_of(port)).value_or(numbering_.spec(port)));
+    return measure(scenario_.guests[numbering_.guest_of(port)].fastest_access.value_or(numbering_.spec(port)));
   }
   Duration least = measure(numbering_.spec(port));
   for (const auto& change : changes(port)) {

@@ -24,7 +24,6 @@ class LinkHistory {
   explicit LinkHistory(const scenario::Scenario& scenario);
 
   [[nodiscard]] const PortNumbering& numbering() const { return numbering_; }
-  [[nodiscard]] std::span<const scenario::Reseed> reseeds() const { return scenario_.reseeds; }
   // Guests with the same access link share one copy, so that it stays in the cache.
   [[nodiscard]] const scenario::LinkSpec& first_spec(PortId port) const;
   // In time order.

@@ -31,7 +31,6 @@ Port::Port(const scenario::Scenario& scenario, const LinkHistory& history, const
   const std::string name = history.numbering().unique_name(id);
   Extras& queue = extras(history, id);
   queue.random = Random(scenario.seed, name);
-  queue.reseeds = scenario.reseeds;
   if (history.has_events(id)) {
     queue.holding = std::make_unique<Holding>();
     queue.holding->events = history.events(id, decisions);
@@ -115,23 +114,23 @@ Port::Outcome Port::send_slowly(Instant now, MutableByteView packet, PortId came
   return outcome;
 }
 
-bool Port::strikes(const scenario::LinkSpec& link, double scenario::LinkSpec::*chance, Instant started) {
+bool Port::strikes(const scenario::LinkSpec& link, double scenario::LinkSpec::*chance) {
   const Holding* holding = extras_->holding.get();
-  return dice_for(started, holding != nullptr && link.*chance != holding->first_spec->*chance).chance(link.*chance);
+  if (holding == nullptr || holding->fault_salt == 0 || link.*chance == holding->first_spec->*chance) {
+    return extras_->random.chance(link.*chance);
+  }
+  return dice_of_fault().chance(link.*chance);
 }
 
-Duration Port::draw_delay(const scenario::LinkSpec& link, Duration scenario::LinkSpec::*longest, Instant started) {
+Duration Port::draw_delay(const scenario::LinkSpec& link, Duration scenario::LinkSpec::*longest) {
   const Holding* holding = extras_->holding.get();
-  const bool is_fault = holding != nullptr && holding->salts_delays && link.*longest != holding->first_spec->*longest;
-  return Duration{dice_for(started, is_fault).below((link.*longest).count() + 1)};
+  const uint64_t choices = (link.*longest).count() + 1;
+  const bool is_fault = holding != nullptr && holding->fault_salt != 0 && holding->salts_delays &&
+                        link.*longest != holding->first_spec->*longest;
+  return Duration{is_fault ? dice_of_fault().below(choices) : extras_->random.below(choices)};
 }
 
-// A packet's fate may be drawn long before it starts, so a reseed goes by that instant and leaves the stream alone.
-Random Port::dice_for(Instant started, bool is_fault) {
-  Random dice = extras_->random.branch(scenario::salt_at(extras_->reseeds, started));
-  const uint64_t fault_salt = is_fault ? extras_->holding->fault_salt : 0;
-  return fault_salt == 0 ? dice : Random(fault_salt, as_text(bytes_of(dice.next())));
-}
+Random Port::dice_of_fault() { return Random(extras_->holding->fault_salt, as_text(bytes_of(extras_->random.next()))); }
 
 Port::Outcome Port::propagate(const scenario::LinkSpec& link, Instant started, Instant departed, size_t size) {
   if (is_plain()) {
@@ -140,23 +139,22 @@ Port::Outcome Port::propagate(const scenario::LinkSpec& link, Instant started, I
   if (link.down) {
     return {.fate = Fate::kLinkDown, .left = started};
   }
-  if (link.loss > 0 && strikes(link, &scenario::LinkSpec::loss, started)) {
+  if (link.loss > 0 && strikes(link, &scenario::LinkSpec::loss)) {
     return {.fate = Fate::kLoss, .left = started};
   }
   Instant arrival = departed + link.latency;
   if (link.jitter > 0ns) {
     // Jitter brings packets no closer than the link can send them.
     const Duration behind_the_last = extras_->last_arrival + link_time(link.bandwidth, size) - arrival;
-    arrival += std::clamp(behind_the_last, draw_delay(link, &scenario::LinkSpec::jitter, started), link.jitter);
+    arrival += std::clamp(behind_the_last, draw_delay(link, &scenario::LinkSpec::jitter), link.jitter);
   }
   // A link never reorders, whatever its jitter or a drop in its latency.
   arrival = extras_->last_arrival = std::max(arrival, extras_->last_arrival + 1ns);
-  if (!extras_->is_uplink && link.reorder > 0 && strikes(link, &scenario::LinkSpec::reorder, started)) {
-    arrival += draw_delay(link, &scenario::LinkSpec::reorder_delay, started);
+  if (!extras_->is_uplink && link.reorder > 0 && strikes(link, &scenario::LinkSpec::reorder)) {
+    arrival += draw_delay(link, &scenario::LinkSpec::reorder_delay);
   }
   return {.arrival = arrival,
-          .arrives_twice =
-              !extras_->is_uplink && link.duplicate > 0 && strikes(link, &scenario::LinkSpec::duplicate, started),
+          .arrives_twice = !extras_->is_uplink && link.duplicate > 0 && strikes(link, &scenario::LinkSpec::duplicate),
           .left = started};
 }
 

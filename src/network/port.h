@@ -139,7 +139,6 @@ class Port {
     // A plain port reads none of the rest.
     Instant last_arrival;
     Random random;
-    std::span<const scenario::Reseed> reseeds;
     std::unique_ptr<Loaded> background;
   };
 
@@ -153,9 +152,9 @@ class Port {
   [[nodiscard]] bool must_hold_last(bool waits) const;
   void draw_background(Instant until, const std::optional<Background::Newcomer>& newcomer);
   // A setting that an event has changed is a fault, so `fault_seed` moves what is drawn for it.
-  bool strikes(const scenario::LinkSpec& link, double scenario::LinkSpec::*chance, Instant started);
-  Duration draw_delay(const scenario::LinkSpec& link, Duration scenario::LinkSpec::*longest, Instant started);
-  Random dice_for(Instant started, bool is_fault);
+  bool strikes(const scenario::LinkSpec& link, double scenario::LinkSpec::*chance);
+  Duration draw_delay(const scenario::LinkSpec& link, Duration scenario::LinkSpec::*longest);
+  Random dice_of_fault();
   // For a packet that started under `link`.
   Outcome propagate(const scenario::LinkSpec& link, Instant started, Instant departed, size_t size);
   std::optional<Outcome> release_slowly(Instant now, Instant end, Holding& holding);

@@ -23,7 +23,7 @@ struct Search {
   BlockRoutes found;
 };
 
-std::vector<Search> search_blocks(const std::vector<NetworkBlock>& blocks, Rank card_count) {
+std::vector<Search> search_blocks(const std::vector<NetworkBlock>& blocks, Rank guest_count) {
   std::vector<Search> searches;
   size_t all_work = 0;
   for (const NetworkBlock& block : blocks) {
@@ -37,7 +37,7 @@ std::vector<Search> search_blocks(const std::vector<NetworkBlock>& blocks, Rank 
   }
   compute_in_parallel(searches.size(), all_work / kLinksWorthAThread, [&](size_t index) {
     Search& search = searches[index];
-    search.found = search_block(*search.block, search.first, search.end, card_count);
+    search.found = search_block(*search.block, search.first, search.end, guest_count);
   });
   return searches;
 }
@@ -100,12 +100,12 @@ std::vector<Entry> patched(std::span<const Entry> old, std::span<const Patch> pa
   return entries;
 }
 
-std::vector<RouteTable::Version> versions_from(std::vector<Patch>& patches, Rank card_count) {
+std::vector<RouteTable::Version> versions_from(std::vector<Patch>& patches, Rank guest_count) {
   if (patches.empty()) {
     return {};
   }
   std::ranges::sort(patches, {}, [](const Patch& patch) { return std::tie(patch.state, patch.first); });
-  std::vector<RouteTable::Version> versions = {{kAllLinksUp, {{0}, {card_count}}}};
+  std::vector<RouteTable::Version> versions = {{kAllLinksUp, {{0}, {guest_count}}}};
   for (auto first = patches.begin(); first != patches.end();) {
     const auto end = std::ranges::upper_bound(patches, first->state, {}, &Patch::state);
     RouteTable::Version next{first->state, patched(versions.back().entries, {first, end})};
@@ -119,9 +119,9 @@ std::vector<RouteTable::Version> versions_from(std::vector<Patch>& patches, Rank
 
 RouteTable::RouteTable(const scenario::Scenario& scenario, const GuestOrder& order, const LinkStates& states)
     : versions_(scenario.network.routers.size()) {
-  const Rank card_count = order.card_count();
+  const Rank guest_count = order.guests.size();
   const std::vector<NetworkBlock> blocks = find_blocks(scenario, order, states);
-  std::vector<Search> searches = search_blocks(blocks, card_count);
+  std::vector<Search> searches = search_blocks(blocks, guest_count);
 
   std::vector<std::vector<Choices>> set_names(searches.size());
   std::vector<std::vector<Finding>> findings(versions_.size());
@@ -135,17 +135,17 @@ RouteTable::RouteTable(const scenario::Scenario& scenario, const GuestOrder& ord
     }
   }
   std::vector<std::vector<Patch>> last_hops(versions_.size());
-  for (Rank rank = 0; rank < card_count; ++rank) {
-    const PortNumbering numbering(scenario);
-    const CardId card = order.card_at(rank);
-    last_hops[numbering.cards().router_of(card)].push_back({kAllLinksUp, rank, rank + 1, numbering.downlink(card)});
+  for (Rank rank = 0; rank < guest_count; ++rank) {
+    const GuestId guest = order.guests[rank];
+    last_hops[scenario.guests[guest].router].push_back(
+        {kAllLinksUp, rank, rank + 1, PortNumbering(scenario).downlink(guest)});
   }
   compute_in_parallel(versions_.size(), versions_.size() / kRoutersWorthAThread, [&](size_t router) {
     std::vector<Patch> patches = std::move(last_hops[router]);
     for (const Finding& finding : std::exchange(findings[router], {})) {
       add_patches(finding, patches);
     }
-    versions_[router] = versions_from(patches, card_count);
+    versions_[router] = versions_from(patches, guest_count);
   });
 }
 

@@ -77,15 +77,15 @@ class Samples {
         bandwidths_[{port, change.at}] = network.spec_towards(change.spec, port).bandwidth;
       }
     }
-    for (network::CardId card = 0; card < ports_.cards().count(); ++card) {
-      if (ports_.cards().fastest_access(card)) {
-        follow_access_link(run, decisions, card);
+    for (GuestId guest = 0; guest < run.guest_count(); ++guest) {
+      if (run.scenario.guests[guest].fastest_access) {
+        follow_access_link(run, decisions, guest);
       }
     }
   }
 
-  void follow_access_link(const SavedRun& run, const events::Decisions& decisions, network::CardId card) {
-    for (const PortId port : {ports_.uplink(card), ports_.downlink(card)}) {
+  void follow_access_link(const SavedRun& run, const events::Decisions& decisions, GuestId guest) {
+    for (const PortId port : {ports_.uplink(guest), ports_.downlink(guest)}) {
       const auto changes = network::events_of_access_link(run.scenario, decisions, port);
       changes->hear(run.manifest.limit());
       for (scenario::LinkSpec spec = ports_.spec(port); changes->next_at() < run.manifest.limit();) {

@@ -33,9 +33,6 @@ class Grouper {
     for (const auto& guest : scenario.guests) {
       kept_[guest.router] = true;
     }
-    for (const scenario::Card& card : scenario.cards) {
-      kept_[card.router] = true;
-    }
     find_spans();
   }
 

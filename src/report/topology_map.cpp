@@ -56,14 +56,11 @@ std::vector<Node> gather_nodes(const scenario::Scenario& scenario, const RouterG
     }
   }
   const network::PortNumbering numbering(scenario);
-  for (network::CardId card = 0; card < numbering.cards().count(); ++card) {
-    Node& node = nodes[groups.group_of[numbering.cards().router_of(card)]];
-    if (const GuestId guest = numbering.cards().guest_of(card);
-        card == guest || std::ranges::count(node.guests, guest) == 0) {
-      node.guests.push_back(guest);
-    }
-    node.inside.add(ports[numbering.uplink(card)]);
-    node.inside.add(ports[numbering.downlink(card)]);
+  for (GuestId guest = 0; guest < scenario.guests.size(); ++guest) {
+    Node& node = nodes[groups.group_of[scenario.guests[guest].router]];
+    node.guests.push_back(guest);
+    node.inside.add(ports[numbering.uplink(guest)]);
+    node.inside.add(ports[numbering.downlink(guest)]);
   }
   return nodes;
 }

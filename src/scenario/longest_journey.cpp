@@ -28,19 +28,14 @@ LongestJourney::LongestJourney(const Scenario& scenario)
   for (GuestId guest = 0; guest < access_links_.size(); ++guest) {
     add(guest, scenario.guests[guest].first_settings());
   }
-  for (const Card& card : scenario.cards) {
-    add(card.guest, {.downlink = card.access, .uplink = card.unequal_uplink.value_or(card.access)});
-  }
   for (LinkId link = 0; link < links_.size(); ++link) {
     add({kStart, link, network_.links[link].spec});
   }
 }
 
 void LongestJourney::add(GuestId guest, const GuestSettings& settings) {
-  for (size_t card = 0; card <= settings.cards.size(); ++card) {
-    access_links_[guest].add(settings.downlink_numbered(card), network_.mtu);
-    access_links_[guest].add(settings.uplink_numbered(card), network_.mtu);
-  }
+  access_links_[guest].add(settings.downlink, network_.mtu);
+  access_links_[guest].add(settings.uplink, network_.mtu);
   slowest_access_link_ = std::max(slowest_access_link_, access_links_[guest].seconds());
 }
 

@@ -15,15 +15,14 @@
 #include "scenario/metric_reader.h"
 #include "scenario/network/background_reader.h"
 #include "scenario/network/network_reader.h"
-#include "scenario/test_commands.h"
 #include "scenario/units.h"
 
 namespace simclock::scenario {
 namespace {
 
-constexpr auto kKeys = std::to_array<std::string_view>(
-    {"duration", "seed", "fault_seed", "window", "trace", "epoch", "rewrite_calls", "end_early", "folder", "vars",
-     "network", "guests", "events", "faults", "metrics", "checks", "test_commands"});
+constexpr auto kKeys = std::to_array<std::string_view>({"duration", "seed", "fault_seed", "window", "trace", "epoch",
+                                                        "rewrite_calls", "end_early", "folder", "vars", "network",
+                                                        "guests", "events", "metrics", "checks"});
 
 // An extra key is allowed if it is plainly there to hold what aliases refer to.
 void check_top_level_keys(const Field& root) {
@@ -103,10 +102,6 @@ std::string write_as_drawn(const Field& root, const std::filesystem::path& file,
                                        literal_node("duration", format_exactly(scenario.duration)),
                                        literal_node("seed", std::to_string(scenario.seed)),
                                        literal_node("fault_seed", std::to_string(scenario.fault_seed))});
-  // So that its events can be laid over a scenario that draws some.
-  if (root.find("faults")) {
-    all.children.push_back(literal_node("faults", "none"));
-  }
   if (scenario.window > 0ns) {
     all.children.push_back(literal_node("window", format_exactly(scenario.window)));
   }
@@ -154,11 +149,8 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
   ProfileFiles profiles(file, scenario.profiles);
   Programs programs(bundle);
   CueReader cues(scenario, guest_list);
-  CardReader cards(topology, link_defaults, scenario);
   read_guests(guests, topology, link_defaults, bundle, profiles, scenario.seed, scenario.epoch_seconds, programs, cues,
-              cards, guest_list);
-  scenario.duration = overrides.duration.value_or(scenario.duration);
-  const TestCommands test_commands(root, bundle, guest_list, cues, scenario);
+              guest_list);
   guest_list.check_connected(topology);
   topology.network().container_networks = number_container_networks(scenario.guests);
   if (overrides.hosts) {
@@ -167,17 +159,14 @@ Scenario read_native_scenario(const Document& document, const std::filesystem::p
   scenario.fault_seed = scenario.seed;
   root.read("fault_seed", scenario.fault_seed, parse_seed);
   RenewalReader renewals(guests, bundle, programs, scenario.guests);
-  scenario.network.has_background = network && !network->items_of("background").empty();
   const auto events =
-      read_events(root.items_of("events"), root.find("faults"), QuietSpells(test_commands.stormy_spells()),
-                  scenario.fault_seed, guest_list, topology, cues, renewals, scenario);
-  cards.check_first_addresses();
+      read_events(root.items_of("events"), scenario.fault_seed, guest_list, topology, cues, renewals, scenario);
   if (const auto background = network ? network->find("background") : std::nullopt) {
     read_background(*background, topology);
   }
   scenario.metrics = read_metrics(root.entries_of("metrics"), guest_list);
   read_checks(root.entries_of("checks"), file, guest_list, scenario);
-  add_check_of_test_commands(root, scenario);
+  scenario.duration = overrides.duration.value_or(scenario.duration);
   scenario.window = overrides.window.value_or(scenario.window);
   scenario.as_drawn = events ? write_as_drawn(root, file, scenario, *events) : "";
   return scenario;

@@ -16,7 +16,6 @@
 #include "base/time.h"
 #include "scenario/container.h"
 #include "scenario/profile.h"
-#include "scenario/reseeds.h"
 #include "scenario/waiting.h"
 
 namespace simclock::scenario {
@@ -33,15 +32,10 @@ inline constexpr const char* kBundledLoaderCache = ".ld.so.cache";
 inline constexpr const char* kBundledImages = ".images";
 // In the bundle: the program that copies a folder from one guest to another.
 inline constexpr const char* kBundledCarrier = "simclock-carrier";
-// In the bundle: the program that runs Antithesis's test commands.
-inline constexpr const char* kBundledTester = "simclock-tester";
 // Among a guest's files in the results, a volume is this and its name.
 inline constexpr const char* kVolumeFolderPrefix = "simclock-volume.";
 // Where the Antithesis SDK is told to write.
 inline constexpr const char* kAssertionDevice = "/dev/antithesis";
-
-// A watch with this pattern reads no lines. It waits for the SDK's report that the system is set up.
-inline constexpr std::string_view kSetUpPattern = "\\A\\b\\Bantithesis_setup";
 
 // A run ends this long after the exit that decides it.
 inline constexpr Duration kEndDelay = kNewsDelay;
@@ -160,9 +154,6 @@ struct Network {
   // By guest: its container's networks, numbered. Empty if those keep no two guests apart.
   std::vector<std::vector<uint32_t>> container_networks;
 
-  // Only for readers: `background` is filled after the events have been read.
-  bool has_background = false;
-
   // Not even with a `reconverge` of 0 does a router know of a change in the same nanosecond.
   [[nodiscard]] Duration routing_lag() const { return std::max<Duration>(reconverge, 1ns); }
   [[nodiscard]] const LinkSpec& spec_towards(uint32_t spec, uint32_t port) const {
@@ -188,10 +179,9 @@ struct Expectation {
 };
 
 struct Process {
-  // One of the guest's `run`, the command of its `ready`, or that of an `exec` event. The next two are the carrier,
+  // One of the guest's `run`, the command of its `ready`, or that of an `exec` event. The last two are the carrier,
   // which runs as root: it fills the guest's mounts before its `run`, or gives folders to other guests after that.
-  // kTest starts the guest's test commands, and lives while its `run` does.
-  enum class Role : uint8_t { kRun, kCheck, kExec, kTake, kGive, kTest };
+  enum class Role : uint8_t { kRun, kCheck, kExec, kTake, kGive };
 
   std::string program;                   // An absolute path as the guest sees it.
   std::vector<std::string> arguments;    // From argv[0].
@@ -205,7 +195,7 @@ struct Process {
   Restart restart;
   std::string done;  // A pattern for the line that ends its report, if it has one.
 
-  [[nodiscard]] bool is_carrier() const { return role == Role::kTake || role == Role::kGive; }
+  [[nodiscard]] bool is_carrier() const { return role >= Role::kTake; }
   SIMCLOCK_FIELDS(program, arguments, environment, start, stop, stop_signal, expect, SinceFormat(2, wrapped_program),
                   SinceFormat(5, role), SinceFormat(5, restart), SinceFormat(10, done))
 };
@@ -254,9 +244,7 @@ struct User {
 
 struct GuestEvent {
   // kRecover starts what a crash has killed, kRelease ends the wait of an `after`, and kMove, which every guest has,
-  // tells of a new address. kRenew gives a guest that is off one of its Guest::renewals. Every guest has each
-  // kReseed too. With kAim it begins to watch for an `upon`. The last three come only of that, and are in no guest's
-  // list.
+  // tells of a new address. kRenew gives a guest that is off one of its Guest::renewals.
   enum class Kind : uint8_t {
     kKill,
     kStart,
@@ -272,65 +260,25 @@ struct GuestEvent {
     kCorrupt,
     kMove,
     kRenew,
-    kReseed,
-    kAim,
-    kHold,
-    kCutOff,
-    kRejoin,
   };
   Instant at;
   Kind kind = Kind::kKill;
   bool ends_one = false;  // It is the end of one `for`, so other kills or pauses still hold the guest.
   PickId pick = kNoPick;  // If there is one, the event happens only to the guests that it hits.
-  // The signal or address; the place in the scenario's changes, corruptions, reseeds or aims, or in the guest's
-  // processes or renewals; or what a `for` shares with its end.
+  // The signal or address; the place in Scenario::changes, Scenario::corruptions, Guest::processes or Guest::renewals;
+  // or what a `for` shares with its end.
   uint32_t value = 0;
   Cued cued;
   uint32_t occurrence = kNoOccurrence;  // In Scenario::occurrences. The end of a `for` or an `after` has none.
-  bool is_optional = false;             // The run does not wait for it.
 
   [[nodiscard]] bool changes_settings() const { return kind == Kind::kSet || kind == Kind::kUnset; }
   [[nodiscard]] bool is_outage() const { return kind <= Kind::kResume; }
   SIMCLOCK_FIELDS(at, kind, SinceFormat(3, ends_one), SinceFormat(3, pick), SinceFormat(3, value), SinceFormat(5, cued),
-                  SinceFormat(7, occurrence), SinceFormat(12, is_optional))
-};
-
-// An event with an `upon`: what a guest watches for in itself, and what it then does to itself. No other guest and no
-// link hears of it, so it needs no time for news.
-struct Aim {
-  enum class Subject : uint8_t { kAnyCall, kDiskCall, kNamedCall, kSentPacket, kReceivedPacket };
-
-  Subject subject = Subject::kAnyCall;
-  std::vector<uint32_t> calls;  // Their numbers, for kNamedCall.
-  bool only_new = false;        // Those that are like earlier ones do not count.
-  uint32_t nth = 1;
-  Duration within = kForever;  // Then it stops watching.
-  Duration delay{};
-  // kHold keeps back the thread that made the call, or the packet's connection. kCutOff loses all the guest's packets.
-  GuestEvent::Kind blow = GuestEvent::Kind::kCrash;
-  GuestEvent::Kind undoing = GuestEvent::Kind::kRecover;
-  uint32_t value = 0;  // The signal, or the place in Scenario::changes.
-  Duration length = kForever;
-
-  [[nodiscard]] bool is_at_a_call() const { return subject <= Subject::kNamedCall; }
-  SIMCLOCK_FIELDS(subject, calls, only_new, nth, within, delay, blow, undoing, value, length)
+                  SinceFormat(7, occurrence))
 };
 
 enum class GuestKind : uint8_t { kProcess, kVm };
 enum class Congestion : uint8_t { kCubic, kReno, kDctcp };
-
-// Spells in which a disk does nothing, as an SSD has while it collects garbage. Each time is drawn from its range.
-struct DiskStalls {
-  Duration least_period{};  // From the start of one to the start of the next.
-  Duration most_period{};
-  Duration shortest{};
-  Duration longest{};  // 0 if it has none.
-
-  bool operator==(const DiskStalls&) const = default;
-  SIMCLOCK_FIELDS(least_period, most_period, shortest, longest)
-};
-// The same for one thread at a time, which is stopped at a drawn instruction.
-using ThreadStalls = DiskStalls;
 
 struct Cpu {
   // Formats 1 and 2 have only the first two.
@@ -348,9 +296,6 @@ struct Cpu {
   uint32_t profile = 0;            // In Scenario::profiles.
   uint32_t quota_thousandths = 0;  // So many cores' worth in each period. 0 is no limit.
   Duration period = 100ms;
-  // Stalls find races between threads. They are off because they are faults, which add to every latency. `faults: auto`
-  // draws them. See journal/decisions/search/stopping-threads.md.
-  ThreadStalls stalls;
 
   [[nodiscard]] Duration budget_for(uint32_t quota) const { return period * quota / 1000; }
   // As a cgroup's file of that name has it.
@@ -360,7 +305,18 @@ struct Cpu {
   // Whether the guest's timings are the same on every run.
   [[nodiscard]] bool repeats() const { return model != Model::kMeasured; }
   SIMCLOCK_FIELDS(model, SinceFormat(3, cores), SinceFormat(3, speed_thousandths), SinceFormat(3, profile),
-                  SinceFormat(10, quota_thousandths), SinceFormat(10, period), SinceFormat(12, stalls))
+                  SinceFormat(10, quota_thousandths), SinceFormat(10, period))
+};
+
+// Spells in which a disk does nothing, as an SSD has while it collects garbage. Each time is drawn from its range.
+struct DiskStalls {
+  Duration least_period{};  // From the start of one to the start of the next.
+  Duration most_period{};
+  Duration shortest{};
+  Duration longest{};  // 0 if it has none.
+
+  bool operator==(const DiskStalls&) const = default;
+  SIMCLOCK_FIELDS(least_period, most_period, shortest, longest)
 };
 
 struct Disk {
@@ -419,14 +375,6 @@ struct NameService {
   SIMCLOCK_FIELDS(latency, errors, loss)
 };
 
-// The access link of one of a guest's further cards.
-struct CardSettings {
-  uint32_t subnet = 0;  // In Scenario::subnets.
-  LinkSpec downlink;
-  LinkSpec uplink;
-  SIMCLOCK_FIELDS(subnet, downlink, uplink)
-};
-
 // What a `set` event can change of a guest.
 struct GuestSettings {
   Disk disk;
@@ -437,21 +385,12 @@ struct GuestSettings {
   NameService dns;
   std::vector<NamedDisk> disks;  // In a SettingsChange, only those that it names.
   uint32_t quota_thousandths = 0;
-  ThreadStalls thread_stalls;
-  std::vector<CardSettings> cards;  // In a SettingsChange, only those that it names.
 
-  // Of the guest's cards, from 0 for its first.
-  [[nodiscard]] const LinkSpec& uplink_numbered(size_t card) const {
-    return card == 0 ? uplink : cards[card - 1].uplink;
-  }
-  [[nodiscard]] const LinkSpec& downlink_numbered(size_t card) const {
-    return card == 0 ? downlink : cards[card - 1].downlink;
-  }
   [[nodiscard]] const Disk& disk_numbered(size_t number) const {
     return number == 0 ? disk : disks[number - 1].settings;
   }
   SIMCLOCK_FIELDS(disk, downlink, uplink, clock, speed_thousandths, SinceFormat(5, dns), SinceFormat(10, disks),
-                  SinceFormat(10, quota_thousandths), SinceFormat(12, thread_stalls), SinceFormat(12, cards))
+                  SinceFormat(10, quota_thousandths))
 };
 
 struct SettingsChange {
@@ -459,19 +398,14 @@ struct SettingsChange {
   static constexpr std::string_view kQueuedToo = "access.queued_too";
   // Likewise: its bandwidth leaves an `upload` alone that has been given. In runs of 0.9.0 and earlier it did not.
   static constexpr std::string_view kSparesUpload = "access.spares_upload";
-  // After a card's Cards::key_of_link, the only key of a `router` event's change. That card's `downlink.down` tells
-  // whether its router is down.
-  static constexpr std::string_view kRouterDown = "router_down";
+  // The only key of a `router` event's change: `downlink.down` tells whether the guest's router is down.
+  static constexpr std::string_view kRouterDown = "access.router_down";
 
   std::vector<std::string> keys;  // Those of `values` that count, such as disk.errors.
   GuestSettings values;
   std::string text;  // For people.
 
   [[nodiscard]] bool sets(std::string_view key) const { return std::ranges::find(keys, key) != keys.end(); }
-  [[nodiscard]] bool sets_any_under(std::string_view prefix) const {
-    return std::ranges::any_of(keys, [&](const std::string& key) { return key.starts_with(prefix); });
-  }
-  [[nodiscard]] bool is_of_router() const { return keys.size() == 1 && keys.front().ends_with(kRouterDown); }
   SIMCLOCK_FIELDS(keys, values, text)
 };
 
@@ -561,11 +495,6 @@ struct Guest {
   [[nodiscard]] const std::vector<Process>& processes_in(Version version) const {
     return version == 0 ? processes : renewals[version - 1].processes;
   }
-  [[nodiscard]] bool is_awaited() const {
-    return std::ranges::any_of(processes, [](const Process& process) {
-      return process.role == Process::Role::kRun && process.expect.awaited();
-    });
-  }
   [[nodiscard]] size_t disk_count() const { return 1 + disks.size(); }
   [[nodiscard]] const Disk& disk_numbered(size_t number) const {
     return number == 0 ? disk : disks[number - 1].settings;
@@ -574,7 +503,7 @@ struct Guest {
   [[nodiscard]] const std::string& host_name() const { return hostname.empty() ? name : hostname; }
   [[nodiscard]] ScopedNames scoped_names() const { return container ? container->names : ScopedNames{}; }
   [[nodiscard]] GuestSettings first_settings() const {
-    return {disk, access, uplink(), clock, cpu.speed_thousandths, dns, disks, cpu.quota_thousandths, cpu.stalls};
+    return {disk, access, uplink(), clock, cpu.speed_thousandths, dns, disks, cpu.quota_thousandths};
   }
   void set_upload_bandwidth(Bandwidth upload) {
     unequal_uplink = access;
@@ -588,30 +517,6 @@ struct Guest {
                   SinceFormat(5, own_names), SinceFormat(5, later_addresses), SinceFormat(5, dns),
                   SinceFormat(6, is_drawn_from), SinceFormat(6, reports_assertions), SinceFormat(7, container),
                   SinceFormat(7, is_optional), SinceFormat(10, disks), SinceFormat(10, renewals), SinceFormat(11, keep))
-};
-
-// The addresses of all cards of one name. Packets for them travel only between such cards.
-struct Subnet {
-  std::string name;
-  Ipv4Address first;
-  uint8_t prefix_bits = 16;
-
-  [[nodiscard]] uint32_t mask() const { return ~uint32_t{0} << (32 - prefix_bits); }
-  [[nodiscard]] bool has(Ipv4Address address) const { return (address.value & mask()) == first.value; }
-  SIMCLOCK_FIELDS(name, first, prefix_bits)
-};
-
-// One of a guest's `cards`. The members are as those of a Guest are for its first card. See cards.h.
-struct Card {
-  GuestId guest = 0;
-  uint32_t subnet = 0;  // In Scenario::subnets.
-  std::string name;     // Such as osd3.cluster.
-  Ipv4Address address;
-  RouterId router = 0;
-  LinkSpec access;
-  std::optional<LinkSpec> unequal_uplink;
-  std::optional<LinkSpec> fastest_access;
-  SIMCLOCK_FIELDS(guest, subnet, name, address, router, access, unequal_uplink, fastest_access)
 };
 
 // One file that is sent to the hosts. A folder is listed too, before what it holds.
@@ -697,23 +602,12 @@ struct Scenario {
   std::vector<Cue> cues;
   std::vector<Corruption> corruptions;
   std::vector<Occurrence> occurrences;
-  std::vector<Reseed> reseeds;  // In time order.
-  std::vector<Aim> aims;
-  std::vector<Subnet> subnets;
-  std::vector<Card> cards;  // By guest, and then as they are written.
-
-  // That of a kReseed. One with a cue is not in the list, which is for links, and has its seed as its value.
-  [[nodiscard]] Reseed reseed_of(const GuestEvent& event) const {
-    constexpr uint64_t kOdd = 0x2545f4914f6cdd1d;
-    return event.cued ? Reseed{event.at, event.value, (event.value + uint64_t{1}) * kOdd} : reseeds[event.value];
-  }
   SIMCLOCK_FIELDS(duration, seed, window, trace, epoch_seconds, rewrite_calls, ends_early, shadow_folder, network,
                   guests, bundle, warnings, SinceFormat(3, profiles), SinceFormat(3, metrics), SinceFormat(3, watches),
                   SinceFormat(3, picks), SinceFormat(3, changes), SinceFormat(5, signs), SinceFormat(5, cues),
                   SinceFormat(5, corruptions), SinceFormat(5, fault_seed), SinceFormat(6, sampling),
                   SinceFormat(6, checks), SinceFormat(6, is_of_study), SinceFormat(6, may_branch),
-                  SinceFormat(6, as_drawn), SinceFormat(7, occurrences), SinceFormat(10, study_mark),
-                  SinceFormat(12, reseeds), SinceFormat(12, aims), SinceFormat(12, subnets), SinceFormat(12, cards))
+                  SinceFormat(6, as_drawn), SinceFormat(7, occurrences), SinceFormat(10, study_mark))
 };
 
 }  // namespace simclock::scenario

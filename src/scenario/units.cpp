@@ -17,7 +17,6 @@
 #include <utility>
 
 #include "base/error.h"
-#include "base/log_uniform.h"
 #include "scenario/limits.h"
 
 namespace simclock::scenario {
@@ -192,38 +191,14 @@ std::pair<std::string, std::string> split_range(std::string_view text) {
   return {least, most};
 }
 
-bool take_log(std::string_view& range) {
-  constexpr std::string_view kLog = " log";
-  const bool is_log = range.ends_with(kLog) && range.find("..") != std::string_view::npos;
-  range.remove_suffix(is_log ? kLog.size() : 0);
-  return is_log;
-}
-
-int64_t draw_between(int64_t least, int64_t most, bool is_log, std::string_view as_written, Random& random) {
-  if (most < least) {
-    throw InputError(fmt::format("the range {} ends before it starts", as_written));
-  }
-  if (is_log && least <= 0) {
-    throw InputError(fmt::format("with `log`, the range {} must start above 0", as_written));
-  }
-  return static_cast<int64_t>(is_log ? draw_log_uniform(random, least, most) : least + random.below(most - least + 1));
-}
-
-int64_t draw_integer(std::string_view text, int64_t least, int64_t most, Random& random) {
-  if (text.find("..") == std::string_view::npos) {
-    return parse_integer(text, least, most);
-  }
-  const bool is_log = take_log(text);
-  const auto ends = split_range(text);
-  const int64_t first = parse_integer(ends.first, least, most);
-  return draw_between(first, parse_integer(ends.second, least, most), is_log, text, random);
-}
-
 Duration draw_duration(std::string_view text, Random& random) {
-  const bool is_log = take_log(text);
   const auto ends = split_range(text);
   const Duration least = parse_duration(ends.first);
-  return Duration{draw_between(least.count(), parse_duration(ends.second).count(), is_log, text, random)};
+  const Duration most = parse_duration(ends.second);
+  if (most < least) {
+    throw InputError(fmt::format("the range {} ends before it starts", text));
+  }
+  return least + Duration{random.below((most - least).count() + 1)};
 }
 
 Duration parse_signed_duration(std::string_view text) {

@@ -19,16 +19,9 @@ namespace simclock::scenario {
 // The ends of a range such as 1%..5%. A single value is both.
 std::pair<std::string, std::string> split_range(std::string_view text);
 
-// Takes the word `log` off the end of a range, and returns whether it was there.
-bool take_log(std::string_view& range);
-// Evenly, or with each doubling as likely as any other. Throws InputError for a range that is no such thing.
-int64_t draw_between(int64_t least, int64_t most, bool is_log, std::string_view as_written, Random& random);
-// A whole number, or one drawn from a range.
-int64_t draw_integer(std::string_view text, int64_t least, int64_t most, Random& random);
-
 // 5ms, 1.5 s, 100µs, 2min, 1h30m, 0.
 Duration parse_duration(std::string_view text);
-// The same, or one drawn from a range such as 1s..3s or `1ms..10s log`.
+// The same, or one drawn from a range such as 1s..3s.
 Duration draw_duration(std::string_view text, Random& random);
 // The same, with a sign allowed.
 Duration parse_signed_duration(std::string_view text);

@@ -91,8 +91,7 @@ struct Occurrence {
   // Those of its guests that an earlier kill or pause is certain to hold. The two are merged, so they get no event.
   std::vector<GuestId> held_already;
   RouterChange router_change;  // With no routers for any other action.
-  bool is_optional = false;    // It is never missed.
-  SIMCLOCK_FIELDS(at, cued, action, picks, held_already, SinceFormat(10, router_change), SinceFormat(12, is_optional))
+  SIMCLOCK_FIELDS(at, cued, action, picks, held_already, SinceFormat(10, router_change))
 };
 
 // The links that events with a cue change. Which changes overlap depends on when the cues fall, so every state that any

@@ -88,8 +88,7 @@ struct PlanLayout {
   }
   // The one that takes the packet itself at its next port.
   [[nodiscard]] WorkerId worker_for(const network::Transit& packet) const {
-    return is_copied(packet.port) ? copies.copier_by_rank[order.rank_of_owner(packet.destination)]
-                                  : ports[packet.port].worker;
+    return is_copied(packet.port) ? copies.copier_by_rank[packet.destination] : ports[packet.port].worker;
   }
   SIMCLOCK_FIELDS(order, link_states, routes, ports, lookahead, copies)
 };

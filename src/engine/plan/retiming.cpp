@@ -44,9 +44,7 @@ std::vector<PortPlace> classify_ports(const PlanBasis& basis, Duration first_cut
   std::vector<WorkerRange> receivers(turns.port_count());
   for (WorkerId worker = 0; worker < guests.workers.size(); ++worker) {
     for (const GuestId guest : guests.workers[worker].guests) {
-      for (const network::CardId card : numbering.cards().all_of(guest)) {
-        senders[numbering.uplink(card)] = receivers[numbering.downlink(card)] = {worker, worker};
-      }
+      senders[numbering.uplink(guest)] = receivers[numbering.downlink(guest)] = {worker, worker};
     }
   }
   spread_ranges(turns, senders, receivers);

@@ -79,14 +79,10 @@ class SharedPortPlacer {
 
   // The guest that can reach each port soonest.
   void find_nearest_senders() {
-    const network::PortNumbering numbering(basis_.scenario);
     nearest_.resize(ports_.size());
     for (WorkerId worker = 0; worker < guests_.workers.size(); ++worker) {
       for (uint32_t seat = 0; const GuestId guest : guests_.workers[worker].guests) {
-        for (const network::CardId card : numbering.cards().all_of(guest)) {
-          nearest_[numbering.uplink(card)] = {worker, seat};
-        }
-        ++seat;
+        nearest_[network::PortNumbering(basis_.scenario).uplink(guest)] = {worker, seat++};
       }
     }
     turns_.flow_downstream([&](PortId port, PortId next) {

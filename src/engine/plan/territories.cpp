@@ -54,11 +54,8 @@ std::vector<Territory> find_territories(const scenario::Scenario& scenario, cons
     add(port, port);
   }
   for (uint32_t place = numbering.uplink(0); const GuestId guest : order.guests) {
-    for (const network::CardId card : numbering.cards().all_of(guest)) {
-      add(numbering.uplink(card), place);
-      add(numbering.downlink(card), place);
-    }
-    ++place;
+    add(numbering.uplink(guest), place);
+    add(numbering.downlink(guest), place++);
   }
   for (Territory& territory : territories) {
     territory.stretches = with_narrow_gaps_closed(std::move(territory.stretches));

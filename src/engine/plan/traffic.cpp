@@ -18,18 +18,6 @@ struct Sample {
   std::vector<uint32_t> hops;  // By port.
 };
 
-// Two guests use each subnet that they share alike.
-std::pair<network::CardId, network::CardId> draw_cards(const scenario::Cards& cards, GuestId from, GuestId to,
-                                                       Random& random) {
-  std::pair drawn{from, to};
-  for (uint64_t shared = 1; const scenario::Card& card : cards.further_of(to)) {
-    if (const auto own = cards.for_address(from, card.address); own && random.below(++shared) == 0) {
-      drawn = {*own, cards.id_of(card)};
-    }
-  }
-  return drawn;
-}
-
 Sample sample_routes(const scenario::Scenario& scenario, const network::GuestOrder& order,
                      const network::RouteTable& routes) {
   const network::PortNumbering numbering(scenario);
@@ -39,10 +27,8 @@ Sample sample_routes(const scenario::Scenario& scenario, const network::GuestOrd
   for (size_t hops = 0; sample.packets < guests * kSamplesOfAGuest && hops < kMostHopsSampled; ++sample.packets) {
     const network::Rank source = random.below(guests);
     const network::Rank step = 1 + random.below(std::min(guests, kMostPeers) / 2);
-    const network::Rank peer = (source + (random.chance(0.5) ? step : guests - step)) % guests;
-    const auto [from, to] = draw_cards(numbering.cards(), order.guests[source], order.guests[peer], random);
-    const network::Rank destination = order.ranks[to];
-    PortId port = numbering.uplink(from);
+    const network::Rank destination = (source + (random.chance(0.5) ? step : guests - step)) % guests;
+    PortId port = numbering.uplink(order.guests[source]);
     for (++sample.hops[port]; !numbering.is_downlink(port); ++sample.hops[port], ++hops) {
       const auto equal = routes.choices(numbering.far_router(port), network::kAllLinksUp, destination);
       port = equal[random.below(equal.size())];

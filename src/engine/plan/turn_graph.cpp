@@ -29,10 +29,10 @@ class TurnFinder {
         port_listed_for_(numbering_.count(), kNoPort),
         set_listed_for_(routes.sets().count(), kNoPort) {}
 
-  void add_router(scenario::RouterId router, std::span<const network::CardId> cards) {
+  void add_router(scenario::RouterId router, std::span<const GuestId> guests) {
     std::map<PortId, std::vector<Carried>> carried;
-    for (const network::CardId card : cards) {
-      carried[numbering_.downlink(card)];
+    for (const GuestId guest : guests) {
+      carried[numbering_.downlink(guest)];
     }
     const auto versions = routes_.versions(router);
     for (const auto& [state, entries] : versions) {
@@ -42,7 +42,7 @@ class TurnFinder {
         }
       }
     }
-    if (!cards.empty()) {
+    if (!guests.empty()) {
       add_uplinks(carried);
     }
     for (auto& [port, all] : carried) {
@@ -77,7 +77,7 @@ class TurnFinder {
     return joined;
   }
 
-  // An uplink leads to all of its router's ports but its own card's. They are listed twice over, so that each uplink's
+  // An uplink leads to all of its router's ports but its own guest's. They are listed twice over, so that each uplink's
   // are a stretch of that one list, and a router's guests do not take memory by the square of their number.
   void add_uplinks(const std::map<PortId, std::vector<Carried>>& ports) {
     const size_t first = turns_.size();
@@ -88,7 +88,7 @@ class TurnFinder {
     }
     for (size_t own = first; own < first + ports.size(); ++own) {
       if (numbering_.is_downlink(turns_[own])) {
-        places_.emplace_back(numbering_.uplink(numbering_.card_of(turns_[own])), own + 1, own + ports.size());
+        places_.emplace_back(numbering_.uplink(numbering_.guest_of(turns_[own])), own + 1, own + ports.size());
       }
     }
   }
@@ -145,9 +145,9 @@ void TurnGraph::find_turns(const scenario::Scenario& scenario, const network::Gu
                            const network::RouteTable& routes) {
   const size_t threads = std::min(1 + port_count() / kPortsWorthAThread, core_count());
   const size_t routers = scenario.network.routers.size();
-  std::vector<std::vector<network::CardId>> cards_by_router(routers);
-  for (Rank rank = 0; rank < order.card_count(); ++rank) {
-    cards_by_router[scenario::Cards(scenario).router_of(order.card_at(rank))].push_back(order.card_at(rank));
+  std::vector<std::vector<GuestId>> guests_by_router(routers);
+  for (const GuestId guest : order.guests) {
+    guests_by_router[scenario.guests[guest].router].push_back(guest);
   }
   turns_.resize(threads * kGroupsAThread);
   after_.resize(port_count());
@@ -155,7 +155,7 @@ void TurnGraph::find_turns(const scenario::Scenario& scenario, const network::Gu
     const auto start = [&](size_t count, size_t of) { return count * of / turns_.size(); };
     TurnFinder finder(scenario, routes);
     for (scenario::RouterId router = start(routers, group); router < start(routers, group + 1); ++router) {
-      finder.add_router(router, cards_by_router[router]);
+      finder.add_router(router, guests_by_router[router]);
     }
     std::move(finder).finish(turns_[group], after_);
   });
@@ -170,8 +170,8 @@ void TurnGraph::sort_used_ports(const scenario::Scenario& scenario) {
     marks[port] = Mark::kOpen;
     path.emplace_back(port, after(port));
   };
-  for (network::CardId card = 0; card < scenario::Cards(scenario).count(); ++card) {
-    enter(network::PortNumbering(scenario).uplink(card));
+  for (GuestId guest = 0; guest < scenario.guests.size(); ++guest) {
+    enter(network::PortNumbering(scenario).uplink(guest));
     while (!path.empty()) {
       auto& [port, left] = path.back();
       if (left.empty()) {

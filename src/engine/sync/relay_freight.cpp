@@ -143,7 +143,7 @@ void Relay::pass_on(size_t peer, ByteView packets, ByteView ghosts) {
 
 void Relay::take_in(size_t peer, ByteView packet) {
   const auto header = load<Transit>(packet.data());
-  const bool is_sound = header.port < layout_.ports.size() && header.destination < layout_.order.card_count() &&
+  const bool is_sound = header.port < layout_.ports.size() && header.destination < layout_.order.guests.size() &&
                         header.size <= kLargestMtu && !header.holds_bytes() &&
                         (!header.is_ghost() || layout_.is_copied(header.port));
   const WorkerId worker = is_sound ? layout_.worker_for(header) : kNoWorker;

@@ -6,7 +6,6 @@
 #include "base/error.h"
 #include "events/timeline.h"
 #include "network/header_changes.h"
-#include "network/packet_cards.h"
 
 namespace simclock::engine {
 namespace {
@@ -46,8 +45,7 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const HostLayout& layou
       cued_links_(scenario.network, decisions),
       forwarding_table_(scenario, layout, worker),
       is_own_guest_(scenario.guests.size()),
-      routes_change_(layout.link_states.count() > 1),
-      has_further_cards_(!scenario.cards.empty()) {
+      routes_change_(layout.link_states.count() > 1) {
   const auto entries = forwarding_table_.take_ports();
   ports_.reserve(entries.size());
   for (const auto& [id, table_entry] : entries) {
@@ -56,11 +54,9 @@ Forwarder::Forwarder(const scenario::Scenario& scenario, const HostLayout& layou
     // A checkpoint must find each packet at the same port in every copy, so none may run ahead.
     ports_.back().table_entry.has_one_feeder &= !is_copier_;
     if (table_entry.is_downlink) {
-      const GuestId guest = numbering_.guest_of(id);
-      is_own_guest_[guest] = true;
-      // A guest takes its packets in the order of their arrival, whichever of its links each came by.
-      if (events::must_land_on_time(scenario, scenario.guests[guest]) || history_.has_open_partition(id) ||
-          !numbering_.cards().further_of(guest).empty()) {
+      is_own_guest_[numbering_.guest_of(id)] = true;
+      if (events::must_land_on_time(scenario, scenario.guests[numbering_.guest_of(id)]) ||
+          history_.has_open_partition(id)) {
         ports_.back().lands_on_time = 1;
         ports_.back().table_entry.has_one_feeder = false;
       }
@@ -78,11 +74,7 @@ Forwarder::~Forwarder() {
 
 void Forwarder::launch(GuestId source, GuestId destination, Instant sent, uint32_t turn, ByteView bytes,
                        const HeldBytes* rest) {
-  std::pair<network::CardId, network::CardId> cards{source, destination};
-  if (has_further_cards_) [[unlikely]] {
-    cards = network::cards_of(numbering_.cards(), source, destination, bytes);
-  }
-  const network::PortId uplink = numbering_.uplink(cards.first);
+  const network::PortId uplink = numbering_.uplink(source);
   const uint32_t local = forwarding_table_.index_of(uplink);
   const Transit header{.at = sent,
                        .sent = sent,
@@ -90,7 +82,7 @@ void Forwarder::launch(GuestId source, GuestId destination, Instant sent, uint32
                        .ttl = network::ttl_of(bytes),
                        .port = uplink,
                        .source = source,
-                       .destination = layout_.order.ranks[cards.second],
+                       .destination = layout_.order.ranks[destination],
                        .flow = network::flow_hash(bytes, scenario_.seed)};
   OwnedTransit packet =
       rest != nullptr ? network::make_transit(header, bytes, *rest) : network::make_transit(header, bytes);
@@ -105,9 +97,9 @@ void Forwarder::launch(GuestId source, GuestId destination, Instant sent, uint32
 void Forwarder::choose_routes(scenario::RouterId router, Transit& packet) {
   if (!packet.dropped()) {
     packet.link_state = layout_.link_states.at(packet.at, cued_links_);
-    const network::CardId destination = layout_.order.card_at(packet.destination);
+    const GuestId destination = layout_.order.guests[packet.destination];
     if (packet.link_state == network::kAllLinksUp ||
-        layout_.link_states.connects(packet.link_state, router, numbering_.cards().router_of(destination))) {
+        layout_.link_states.connects(packet.link_state, router, scenario_.guests[destination].router)) {
       return;
     }
     packet.drop(Fate::kNoRoute, packet.at);
@@ -153,7 +145,7 @@ void Forwarder::set_off() {
 [[gnu::always_inline]] inline void Forwarder::leave_guest(uint32_t uplink, OwnedTransit packet,
                                                           const network::Port::Outcome& outcome) {
   if (!partitions_.empty() && outcome.fate != Fate::kSenderOff &&
-      partitions_.separate(packet->source, layout_.order.guest_at(packet->destination),
+      partitions_.separate(packet->source, layout_.order.guests[packet->destination],
                            network::ports_of(packet->bytes()), outcome.left)) {
     packet->drop(Fate::kPartition, outcome.left);
   }
@@ -258,7 +250,7 @@ void Forwarder::hand_over(OwnedTransit packet) {
     foreseen_until_ = std::max(foreseen_until_, packet->at);
     // Only the guests' own ports wait for the news of partitions, so all the waits on the way are judged here.
     if (!partitions_.empty() && packet->waited > 0ns &&
-        partitions_.separate(packet->source, layout_.order.guest_at(packet->destination),
+        partitions_.separate(packet->source, layout_.order.guests[packet->destination],
                              network::ports_of(packet->bytes()), packet->sent + packet->waited)) {
       packet->drop(Fate::kPartition, packet->at);
     }

@@ -179,7 +179,6 @@ class Forwarder {
   std::array<size_t, 3> port_counts_{};
   bool is_outbound_urgent_ = false;
   bool routes_change_;
-  bool has_further_cards_;
   Instant foreseen_until_;
   Instant end_ = kNever;
 };

@@ -141,8 +141,8 @@ class ForwardingTable::Compiler {
   }
 
   Version version_of(network::StateId first, const std::vector<Rule>& rules) {
-    const size_t cards = layout_.order.card_count();
-    if (rules.size() >= kRulesWorthAnIndex && cards <= kMostGrowthForAnIndex * rules.size() * sizeof(Rule)) {
+    const size_t guests = layout_.order.guests.size();
+    if (rules.size() >= kRulesWorthAnIndex && guests <= kMostGrowthForAnIndex * rules.size() * sizeof(Rule)) {
       if (const std::optional<Version> indexed = indexed_version_of(first, rules)) {
         return *indexed;
       }
@@ -166,7 +166,7 @@ class ForwardingTable::Compiler {
     }
     std::vector<uint8_t> numbers;
     for (size_t at = 0; at < rules.size(); ++at) {
-      const size_t end = at + 1 < rules.size() ? rules[at + 1].first : layout_.order.card_count();
+      const size_t end = at + 1 < rules.size() ? rules[at + 1].first : layout_.order.guests.size();
       numbers.resize(end, std::ranges::lower_bound(distinct, way(rules[at]), {}, way) - distinct.begin());
     }
     return Version{first, rules_.start_of(distinct), rule_numbers_.start_of(numbers), 0, true};
@@ -176,9 +176,6 @@ class ForwardingTable::Compiler {
     hops_.clear();
     for (const PortId port : ports) {
       hops_.push_back(hop_to(port, table_entry));
-    }
-    if (hops_.empty()) {
-      return {first};  // No packet for those comes here.
     }
     const auto apart = [](Hop a, Hop b) { return b != Hop{a.index + 1U, a.is_exit}; };
     const bool is_listed = std::ranges::adjacent_find(hops_, apart) != hops_.end();

@@ -118,9 +118,7 @@ class GuestPool final : private guest::Sink {
     auto operator<=>(const Decision&) const = default;  // NOLINT(modernize-use-nullptr): clang 14 errs.
   };
 
-  uint32_t& local_of(network::Rank rank) {
-    return local_by_slot_[layout_.order.rank_of_owner(rank) % guest::kSlotCount];
-  }
+  uint32_t& local_of(network::Rank rank) { return local_by_slot_[rank % guest::kSlotCount]; }
   void await(Decision decision, scenario::Cued cued);
   void expect(Decision decision);
   void tell_decisions(Instant horizon);

@@ -19,18 +19,13 @@ void DiskQueue::draw_stalls(Instant now) {
   stalls_ = {settings_.stalls, now, Random(seed, as_text(bytes_of(key_of_stalls_ + to_ns(now))))};
 }
 
-Retiming DiskQueue::change(Instant now, const scenario::Disk& settings, uint64_t salt) {
+Retiming DiskQueue::change(Instant now, const scenario::Disk& settings) {
   const scenario::Disk before = std::exchange(settings_, settings);
-  random_.stir(salt);
-  dice_.stir(salt);
-  key_of_stalls_ += salt;
-  if (before.bandwidth == settings.bandwidth && before.iops == settings.iops && before.stalls == settings.stalls &&
-      (salt == 0 || settings.stalls.longest == 0ns)) {
+  if (before.bandwidth == settings.bandwidth && before.iops == settings.iops && before.stalls == settings.stalls) {
     return {};
   }
   stalls_.pass(now);
   const StallTimes stalls_before = stalls_;
-  stalls_.stir(salt);
   if (before.stalls != settings.stalls) {
     draw_stalls(now);
   }

@@ -36,8 +36,8 @@ class DiskQueue {
   // For a disk that no program has used yet. Requests that are queued already keep their times.
   void begin_with(Instant now, const scenario::Disk& settings);
   // What is left of each request goes at the new `bandwidth` and `iops`, and meets the new `stalls`. Whoever keeps an
-  // instant that this queue has given must pass it through the result. A reseed gives its `salt`, and is otherwise 0.
-  [[nodiscard]] Retiming change(Instant now, const scenario::Disk& settings, uint64_t salt = 0);
+  // instant that this queue has given must pass it through the result.
+  [[nodiscard]] Retiming change(Instant now, const scenario::Disk& settings);
   // Ask once for each request.
   bool fails();
 

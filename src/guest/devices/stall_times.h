@@ -13,8 +13,6 @@ class StallTimes {
   // The first comes at any point of its period, so that disks with the same settings do not stall together.
   StallTimes(const scenario::DiskStalls& settings, Instant from, Random random);
 
-  // For those after the next.
-  void stir(uint64_t salt) { random_.stir(salt); }
   // Nothing may be asked about an earlier instant afterwards.
   void pass(Instant now) {
     while (ends_ <= now) {

@@ -143,9 +143,7 @@ void GuestLoop::end_work_on(const Inbox::Entry& entry) {
   IpLayer& ip = kernel_.network().ip();
   entry.work.core ? kernel_.scheduler().go_on_with_interrupt(*entry.work.core) : ip.charge_for_arrival(entry.packet);
   ip.time_in_work = kernel_.now() - entry.work.began;
-  if (kernel_.aims() == nullptr || kernel_.aims()->admit(entry.packet)) [[likely]] {
-    kernel_.network().receive(entry.packet);
-  }
+  kernel_.network().receive(entry.packet);
   ip.time_in_work = 0ns;
   inbox_.end_work();
 }

@@ -74,7 +74,6 @@ Services::Services(Init& init, const scenario::Guest& spec)
   find_process_with(Role::kCheck, spec, check_);
   find_process_with(Role::kTake, spec, taker_);
   find_process_with(Role::kGive, spec, giver_);
-  find_process_with(Role::kTest, spec, tester_);
 }
 
 void Services::power_on() {
@@ -150,14 +149,14 @@ std::optional<scenario::GuestEvent> Services::take_event(events::Timeline& timel
   }
   const events::EventPlace place = *turn->place;
   if (turn->outcome != Outcome::kApplied) {
-    note_outcome(*turn, turn->outcome);
+    note_outcome(place, turn->outcome);
     if (event.kind == EventKind::kExec) {
       note_stage(event.value, Stage::kCut);
     }
     return std::nullopt;
   }
   const auto end_with = [&](bool has_hit) {
-    note_outcome(*turn, has_hit ? Outcome::kApplied : Outcome::kNoProcess);
+    note_outcome(place, has_hit ? Outcome::kApplied : Outcome::kNoProcess);
     return std::nullopt;
   };
   switch (event.kind) {
@@ -174,26 +173,18 @@ std::optional<scenario::GuestEvent> Services::take_event(events::Timeline& timel
       open_execs_.emplace(event.value, place);
       schedule(event.value, init_.now());
       return std::nullopt;
-    case EventKind::kAim:
-      return event;
     case EventKind::kCorrupt:
       note_outcome(place, Outcome::kBegun);
       return event;
     default:
       const bool is_late = event.kind == EventKind::kSet && is_clock_ahead_of(event, timeline, guest);
-      note_outcome(*turn, is_late ? Outcome::kClockWasAhead : Outcome::kApplied);
+      note_outcome(place, is_late ? Outcome::kClockWasAhead : Outcome::kApplied);
       return event;
   }
 }
 
 void Services::note_outcome(events::EventPlace place, Outcome outcome) {
   init_.note(events::OutcomeNote{place, outcome}.text());
-}
-
-void Services::note_outcome(const events::Timeline::Turn& turn, Outcome outcome) {
-  const events::OutcomeNote note{turn.place.value_or(events::EventPlace{}), outcome};
-  init_.note(turn.cause.empty() ? note.text()
-                                : events::StrikeNote{note, turn.event.kind, turn.event.value, turn.cause}.text());
 }
 
 void Services::release(Instant earliest) {
@@ -357,9 +348,6 @@ void Services::act() {
     if (service.start <= now && process == check_ && init_.timeline().is_kept_down()) {
       service.start = now + init_.spec().readiness.every;
     }
-    if (service.start <= now && process == tester_ && all_that_run([](const Service& each) { return !each.runs; })) {
-      service.start = kNever;
-    }
     if (service.start <= now) {
       const bool awaits_family = service.is_family_killed && init_.has_family(process);
       service.start = awaits_family ? now + kBetweenLooksAtTheDying : init_.turn_of(process);
@@ -402,15 +390,6 @@ void Services::start(size_t process) {
     note_stage(process, Stage::kBegun);
   }
   init_.start(process);
-  if (is_run(process)) {
-    keep_tester(init_.now());
-  }
-}
-
-void Services::keep_tester(Instant earliest) {
-  if (tester_ && !services_[*tester_].runs && !all_that_run([](const Service& each) { return !each.runs; })) {
-    schedule(*tester_, earliest);
-  }
 }
 
 void Services::stop(size_t process) {
@@ -497,9 +476,6 @@ void Services::on_exit(size_t process, int status) {
   const scenario::Process& spec = spec_of(process);
   if (spec.is_carrier()) {
     return on_carrier_end(process, status);
-  }
-  if (process == tester_) {
-    return keep_tester(init_.now() + kBetweenLooksAtTheDying);
   }
   has_one_died_ |= fatal_signal(status) != 0;
   const bool is_own_doing = !is_excused(service, status);
@@ -651,15 +627,6 @@ bool Services::all_that_run(bool (*is_so)(const Service&)) const {
   return true;
 }
 
-bool Services::is_awaited() const {
-  for (size_t process = 0; process < services_.size(); ++process) {
-    if (spec_of(process).expect.awaited() && (services_[process].runs || is_due_to_start(process))) {
-      return true;
-    }
-  }
-  return false;
-}
-
 bool Services::is_at_rest() const {
   if (has_settled_ || ((is_held_ || taker_) && is_powered_)) {
     return has_settled_;
@@ -727,7 +694,7 @@ void Services::add_to(guest::Report& report) const {
     if (process == taker_ && service.runs) {
       report.warnings.emplace_back("it was still copying a folder from another guest at the end");
     }
-    report.has_finished &= !service.runs || process == giver_ || process == tester_;
+    report.has_finished &= !service.runs || process == giver_;
     if (is_held_ && is_powered_ && is_run(process) && spec.expect.awaited()) {
       unmet("was still waiting at the end for " +
             guest::world().scenario().cues[release_of(init_.spec())->cued.cue].text);
@@ -738,7 +705,7 @@ void Services::add_to(guest::Report& report) const {
     } else if (service.failure_to_mend && spec.expect.awaited() && !service.told_to_stop) {
       unmet(describe_exit(*service.failure_to_mend) + " and an event kept it from starting again");
     } else if (service.start != kNever && !service.restarts.pending && spec.expect.judged() &&
-               (spec.expect.awaited() || (paused_at_ == kNever && !has_settled_))) {
+               (spec.expect.awaited() || paused_at_ == kNever)) {
       unmet("had not started at the end");
     } else if (service.runs && spec.expect.awaited()) {
       unmet("was still running at the end");

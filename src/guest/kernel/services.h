@@ -91,8 +91,6 @@ class Services {
   [[nodiscard]] bool is_due_to_start(size_t process) const { return services_[process].start != kNever; }
   // No awaited process runs and nothing waits to start, unless by an event to come.
   [[nodiscard]] bool is_at_rest() const;
-  // Whether an awaited process runs, or is due to.
-  [[nodiscard]] bool is_awaited() const;
   [[nodiscard]] bool has_settled() const { return has_settled_; }
   // As if the run were to end now.
   void add_to(guest::Report& report) const;
@@ -141,10 +139,7 @@ class Services {
   bool crash(bool keeps_down);
   bool recover();
   void note_outcome(events::EventPlace place, events::Outcome outcome);
-  void note_outcome(const events::Timeline::Turn& turn, events::Outcome outcome);
   void start(size_t process);
-  // It starts again with the guest's own programs, and after anything has killed it alone.
-  void keep_tester(Instant earliest);
   void stop(size_t process);
   void sweep(size_t process);
   [[nodiscard]] bool is_excused(const Service& service, int status) const;
@@ -169,7 +164,6 @@ class Services {
   std::optional<size_t> check_;
   std::optional<size_t> taker_;  // Until it has filled the mounts.
   std::optional<size_t> giver_;
-  std::optional<size_t> tester_;
   std::optional<int> last_check_;  // Its status.
   Instant checking_since_ = kNever;
   uint32_t failed_checks_ = 0;

@@ -104,13 +104,6 @@ void Supervisor::apply(const scenario::GuestEvent& event) {
       return kernel_.files().corrupt(guest::world().scenario().corruptions[event.value]);
     case EventKind::kRenew:
       return renew(spec().renewals[event.value]);
-    case EventKind::kReseed:
-      return reseed(guest::world().scenario().reseed_of(event).salt);
-    case EventKind::kAim:
-      return begin_to_watch(event);
-    case EventKind::kCutOff:
-    case EventKind::kRejoin:
-      return aims_->set_cut_off(event.kind == EventKind::kCutOff);
     case EventKind::kMove:
       return names().note_move(guest::world().names(), {event.value});
     default:
@@ -122,53 +115,10 @@ void Supervisor::follow_settings(const scenario::GuestEvent& event) {
   const scenario::GuestSettings settings = timeline_.settings(guest::world().scenario(), kernel_.id());
   kernel_.set_clock_error(settings.clock);
   kernel_.files().volume().follow_settings(event, settings);
-  kernel_.network().ip().change_uplinks(settings);
+  kernel_.network().ip().change_uplink(settings.uplink);
   cpu_.follow(settings.speed_thousandths);
   cpu_.set_quota(settings.quota_thousandths);
-  cpu_.set_stalls(settings.thread_stalls);
   names().settings = settings.dns;
-}
-
-void Supervisor::begin_to_watch(const scenario::GuestEvent& aim) {
-  if (!aims_) {
-    aims_ = std::make_unique<Aims>(kernel_, static_cast<Aims::Striker&>(*this));
-    kernel_.set_aims(*aims_);
-  }
-  const auto listed = std::ranges::find_if(spec().events, [&](const scenario::GuestEvent& event) {
-    return event.kind == EventKind::kAim && event.value == aim.value;
-  });
-  aims_->begin_to_watch(events::EventPlace::of(*listed, spec()), aim.value);
-}
-
-// Events come before anything else of their instant, so the thread that is struck takes no further step.
-void Supervisor::strike(events::EventPlace place, uint32_t number, const std::string& cause) {
-  // What a `for` shares with its end. Those of the scenario's own events count up from 1.
-  constexpr uint32_t kFirstHold = 1U << 31;
-  const scenario::Aim& aim = guest::world().scenario().aims[number];
-  const bool has_end = aim.length != kForever && aim.blow != EventKind::kHold;
-  const bool is_hold = aim.blow == EventKind::kCrash || aim.blow == EventKind::kKill || aim.blow == EventKind::kPause;
-  scenario::GuestEvent event{.at = now() + aim.delay,
-                             .kind = aim.blow,
-                             .value = is_hold && has_end ? kFirstHold + number : aim.value,
-                             .is_optional = !services_.is_awaited()};
-  timeline_.add_strike({.event = event, .place = place, .cause = cause});
-  if (has_end) {
-    event.at += aim.length;
-    event.kind = aim.undoing;
-    event.ends_one = true;
-    timeline_.add_strike({.event = event, .place = place, .cause = cause});
-  }
-  next_action_ = std::min(next_action_, now() + aim.delay);
-}
-
-void Supervisor::reseed(uint64_t salt) {
-  kernel_.random().stir(salt);
-  cpu_.stir(salt);
-  kernel_.network().names().stir(salt);
-  for (size_t number = 0; number < spec().disk_count(); ++number) {
-    Disk& disk = kernel_.files().volume().drive(number).disk();
-    disk.change(scenario::Disk(disk.settings()), salt);
-  }
 }
 
 void Supervisor::renew(const scenario::Renewal& renewal) {

@@ -1,12 +1,10 @@
 #pragma once
 
 #include <map>
-#include <memory>
 #include <vector>
 
 #include "events/timeline.h"
 #include "guest/caught_signals.h"
-#include "guest/kernel/aims/aims.h"
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/mailbox.h"
 #include "guest/kernel/core/process_table.h"
@@ -20,7 +18,7 @@ class Cpu;
 
 // A process guest's init. It carries out the orders of its Services, and the guest's events: power loss, power on,
 // pauses and changes of its settings.
-class Supervisor final : private InitProcess, private Services::Init, private Aims::Striker {
+class Supervisor final : private InitProcess, private Services::Init {
  public:
   Supervisor(Kernel& kernel, Cpu& cpu);
 
@@ -67,13 +65,9 @@ class Supervisor final : private InitProcess, private Services::Init, private Ai
   void settle() override { kernel_.outbox().add_settled(now()); }
   void fail(std::string_view reason) override { kernel_.outbox().add_failure(now(), reason); }
 
-  void strike(events::EventPlace place, uint32_t number, const std::string& cause) override;
-
   void plan();
-  void begin_to_watch(const scenario::GuestEvent& aim);
   void look_for_survivors();
   void apply(const scenario::GuestEvent& event);
-  void reseed(uint64_t salt);
   void renew(const scenario::Renewal& renewal);
   void follow_settings(const scenario::GuestEvent& event);
   NameServer::State& names();
@@ -96,7 +90,6 @@ class Supervisor final : private InitProcess, private Services::Init, private Ai
   std::vector<uint32_t> lives_;
   Instant last_started_;
   guest::CaughtSignals caught_;
-  std::unique_ptr<Aims> aims_;
 };
 
 }  // namespace simclock::kernel

@@ -187,9 +187,6 @@ class Machine {
   // divided by it.
   Stop run_metered(AddressSpace& space, Context& context, Work& budget, InstructionObserver* observer = nullptr,
                    Sampler* sampler = nullptr);
-  // Runs that many instructions, which is at least one, and counts them off. So it can stop anywhere, as kCounted. It
-  // stops sooner for a call or a fault, and before it would read a clock.
-  Stop run_steps(AddressSpace& space, Context& context, Work& budget, uint32_t& steps, Sampler& sampler);
   // The address of the last return that `run_metered` has run, or 0 if it has made an indirect branch since.
   static uint64_t last_return();
   // Runs about that many instructions, or the context's `steps_to_find_spin` if more, in search of a spin. Nothing
@@ -222,7 +219,6 @@ class Machine {
   // Null if the host process that has the turn holds none.
   [[nodiscard]] AddressSpace* space_with_turn() const { return hosts_.space_with_turn(); }
   [[nodiscard]] Execution execution() const { return options_.execution; }
-  void stir(uint64_t salt) { options_.chance += salt; }
   struct Traps {
     Duration time{};         // Real time, with that of entering the thread before each.
     bool ended_run = false;  // Whether the last of them was the stop.

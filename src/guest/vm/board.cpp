@@ -1,7 +1,5 @@
 #include "guest/vm/board.h"
 
-#include <netinet/ip.h>
-
 #include "base/error.h"
 #include "base/serialize.h"
 #include "cpu/model.h"
@@ -12,7 +10,6 @@
 #include "guest/listings.h"
 #include "guest/machine/machine.h"
 #include "guest/world.h"
-#include "scenario/cards.h"
 
 namespace simclock::vm {
 namespace {
@@ -34,8 +31,7 @@ std::span<const simclock_buffer> buffers_in(ByteView payload) {
 Instant Board::now() const { return from_uptime(latest_.now); }
 // An idle kernel might not ask for hours, so it is woken to hear of a new setting.
 Instant Board::wanted() const {
-  const bool has_news = writeback_ != told_writeback_ || has_drift_changed_ ||
-                        std::ranges::any_of(rooms_, &Room::has_moved) || disks_.has_untold_changes();
+  const bool has_news = writeback_ != told_writeback_ || has_room_moved_ || disks_.has_untold_changes();
   return has_news ? now() : from_uptime(latest_.time);
 }
 
@@ -44,17 +40,15 @@ void Board::give_disks(const scenario::GuestSettings& settings, devices::DiskFau
   writeback_ = settings.disk.writeback;
 }
 
-void Board::change_disks(Instant at, const scenario::GuestSettings* settings, uint64_t salt) {
-  disks_.change(at, settings, salt);
+void Board::change_disks(Instant at, const scenario::GuestSettings* settings) {
+  disks_.change(at, settings);
   writeback_ = settings != nullptr ? settings->disk.writeback : kForever;
 }
 
 void Board::note_uplink_change(Instant at) {
-  for (size_t card = 0; card < uplinks_.size(); ++card) {
-    if (Room& room = rooms_[card]; room.at > at) {
-      const Instant then = uplinks_[card].room_at(at, guest::world().scenario().network.mtu);
-      room.has_moved |= std::exchange(room.at, then) != then;
-    }
+  if (room_at_ > at) {
+    const Instant room = uplink_.room_at(at, guest::world().scenario().network.mtu);
+    has_room_moved_ |= std::exchange(room_at_, room) != room;
   }
 }
 
@@ -145,25 +139,16 @@ void Board::order_unseen(Instant at, int64_t order, const std::function<bool()>&
   }
 }
 
-// By its number. It is eth0 for a subnet that the guest is not on.
-size_t Board::card_for(Ipv4Address address) const {
-  static_assert(SIMCLOCK_MAX_CARDS == scenario::kMaxCardsOfGuest);
-  const scenario::Cards cards(guest::world().scenario());
-  return uplinks_.size() == 1 ? 0 : cards.number_of(cards.for_address(id_, address).value_or(id_));
-}
-
 bool Board::offer(Instant due, ByteView packet) {
-  return kernel_->link().offer({.due = to_uptime(due),
-                                .acts_at = to_uptime(due + guest::world().scenario().network.receive_delay),
-                                .card = static_cast<uint32_t>(card_for({ntohl(load<iphdr>(packet.data()).daddr)}))},
-                               packet);
+  return kernel_->link().offer(
+      {.due = to_uptime(due), .acts_at = to_uptime(due + guest::world().scenario().network.receive_delay)}, packet);
 }
 
 void Board::describe_uplink() {
   // A grant seldom sends many more packets than start in it.
   constexpr uint32_t kStartsPastGrant = 16;
-  const auto [amount, is_in_packets] = uplinks_.front().limit();
-  const Backlog& waiting = uplinks_.front().waiting();
+  const auto [amount, is_in_packets] = uplink_.limit();
+  const Backlog& waiting = uplink_.waiting();
   const uint64_t needed =
       is_in_packets ? waiting.packets() + 1 : waiting.bytes() + guest::world().scenario().network.mtu;
   simclock_uplink& told = kernel_->link().uplink();
@@ -180,21 +165,16 @@ void Board::describe_uplink() {
 
 void Board::resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView payload) {
   told_writeback_ = writeback_;
-  has_drift_changed_ = false;
   grant_end_ = std::min(limit, at + kLongestSilence);
-  const auto moved_room = [&](size_t card) {
-    return std::exchange(rooms_[card].has_moved, false) ? to_uptime(std::max(rooms_[card].at, at)) : 0;
-  };
   describe_uplink();
   kernel_->reply({.kind = kind,
                   .time = to_uptime(at),
                   .free_until = to_uptime(grant_end_),
                   .holds_programs = holds_programs_ ? 1U : 0U,
                   .counts_programs = prices_ ? 1U : 0U,
-                  .writeback = writeback_ == kForever ? 0 : std::max<uint64_t>(writeback_.count(), 1),
-                  .room_at = {moved_room(0), moved_room(1), moved_room(2), moved_room(3)},
+                  .writeback = writeback_ == kForever ? 0 : static_cast<uint64_t>(writeback_.count()),
+                  .room_at = std::exchange(has_room_moved_, false) ? to_uptime(std::max(room_at_, at)) : 0,
                   .has_disk_changed = disks_.has_untold_changes() ? 1U : 0U,
-                  .drift = drift_,
                   .prices = kernel_prices_ ? kernel_prices_->fixed() : simclock_prices{}},
                  payload);
   serve();
@@ -209,14 +189,14 @@ void Board::serve() {
       case SIMCLOCK_ADVANCE:
         return;
       case SIMCLOCK_SEND: {
-        const simclock_reply_kind outcome = send(request.time, payload);
+        const simclock_reply_kind outcome = send(payload);
         describe_uplink();
-        kernel_->reply({.kind = outcome, .time = to_uptime(rooms_[request.time].at)});
+        kernel_->reply({.kind = outcome, .time = to_uptime(room_at_)});
         break;
       }
       case SIMCLOCK_SENT:
-        send(0, payload);
-        ensure(to_uptime(rooms_.front().at) == request.time, "a VM has mistaken when its uplink has room");
+        send(payload);
+        ensure(to_uptime(room_at_) == request.time, "a VM has mistaken when its uplink has room");
         break;
       case SIMCLOCK_CPUID:
         answer_cpuid(payload);
@@ -341,35 +321,27 @@ void Board::answer(const BoardDisks::Answer& of_disk) {
                   .has_seeks = of_disk.has_seeks ? 1U : 0U});
 }
 
-simclock_reply_kind Board::send(size_t card, ByteView packet) {
-  ensure(card < uplinks_.size(), "a VM has sent by a card that it does not have");
-  devices::Uplink& uplink = uplinks_[card];
+simclock_reply_kind Board::send(ByteView packet) {
   auto parsed = kernel::parse_ip_packet(packet);
-  const auto destination = parsed && card_for(parsed->header.destination) == card
-                               ? guest::world().find_peer(id_, parsed->header.destination)
-                               : std::nullopt;
-  const bool leaves = parsed && destination && !is_unseen_;
+  const auto destination = parsed ? guest::world().find(parsed->header.destination) : std::nullopt;
+  const bool leaves = parsed && destination && *destination != id_ && !is_unseen_;
   if (leaves) {
     Bytes marked;
-    if ((parsed->header.tos & kernel::kEcnBits) != 0 && uplink.is_congested(now())) {
+    if ((parsed->header.tos & kernel::kEcnBits) != 0 && uplink_.is_congested(now())) {
       parsed->header.tos |= kernel::kEcnBits;
       packet = marked = kernel::to_bytes(*parsed);
     }
-    listener_.on_packet(now(), uplink.add(now(), packet.size()), packet);
+    listener_.on_packet(now(), uplink_.add(now(), packet.size()), packet);
   }
-  rooms_[card].at = uplink.room_at(now(), guest::world().scenario().network.mtu);
-  if (parsed && !destination && guest::world().find(parsed->header.destination) != id_) {
-    return outcome_for_nobody(card, parsed->header.source, parsed->header.destination);
+  room_at_ = uplink_.room_at(now(), guest::world().scenario().network.mtu);
+  if (parsed && !destination) {
+    return outcome_for_nobody(parsed->header.source, parsed->header.destination);
   }
   return leaves ? SIMCLOCK_KNOWN_HOST : SIMCLOCK_GO;
 }
 
-simclock_reply_kind Board::outcome_for_nobody(size_t card, Ipv4Address source, Ipv4Address destination) {
-  const scenario::Scenario& scenario = guest::world().scenario();
-  const scenario::Subnet* subnet =
-      card == 0 ? nullptr : &scenario.subnets[scenario::Cards(scenario).further_of(id_)[card - 1].subnet];
-  if (kernel::is_multicast(destination) || kernel::is_broadcast_for(source, destination) ||
-      (subnet != nullptr && destination.value == (subnet->first.value | ~subnet->mask()))) {
+simclock_reply_kind Board::outcome_for_nobody(Ipv4Address source, Ipv4Address destination) {
+  if (kernel::is_multicast(destination) || kernel::is_broadcast_for(source, destination)) {
     has_sent_to_a_group_ = true;
     return SIMCLOCK_GO;
   }

@@ -39,12 +39,12 @@ class Board {
     ~Listener() = default;
   };
 
-  Board(VmFolder::Boot boot, GuestId id, std::span<devices::Uplink> uplinks, Listener& listener)
+  Board(VmFolder::Boot boot, GuestId id, devices::Uplink& uplink, Listener& listener)
       : kernel_(std::move(boot.kernel)),
         files_(std::move(boot.files)),
         disks_(std::move(boot.disks)),
         id_(id),
-        uplinks_(uplinks),
+        uplink_(uplink),
         listener_(listener) {}
 
   // Lets the kernel do all that it does before this instant, with no input.
@@ -63,7 +63,7 @@ class Board {
   // At the end of its boot.
   void give_disks(const scenario::GuestSettings& settings, devices::DiskFaultWatch& watch);
   // With no settings, they become sound and quick.
-  void change_disks(Instant at, const scenario::GuestSettings* settings, uint64_t salt = 0);
+  void change_disks(Instant at, const scenario::GuestSettings* settings);
   void note_uplink_change(Instant at);
   // Until this is called, programs run in place, where the host's CPU answers them.
   void count_programs(const scenario::Profile& profile, bool is_charged) {
@@ -71,15 +71,6 @@ class Board {
     if (is_charged) {
       kernel_prices_.emplace(profile);
     }
-  }
-  void set_speed(uint32_t thousandths) {
-    if (kernel_prices_) {
-      kernel_prices_->set_speed(thousandths);
-    }
-  }
-  void set_drift(const simclock_drift& drift) {
-    has_drift_changed_ |= std::memcmp(&drift_, &drift, sizeof drift) != 0;
-    drift_ = drift;
   }
   // From the next of those on, nothing but init runs.
   void hold_programs(bool holds) { holds_programs_ = holds; }
@@ -116,26 +107,20 @@ class Board {
   [[nodiscard]] guest::Usage usage(Instant at) const;
 
  private:
-  struct Room {
-    Instant at = Instant::min();  // The kernel sends no packet by that card until then.
-    bool has_moved = false;
-  };
-
   void resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView payload = {});
   [[nodiscard]] Duration cpu_time() const { return cpu_time_before_restore_ + kernel_->cpu_time(); }
   void serve();
   void answer(const BoardDisks::Answer& of_disk);
-  simclock_reply_kind send(size_t card, ByteView packet);
-  [[nodiscard]] size_t card_for(Ipv4Address address) const;
+  simclock_reply_kind send(ByteView packet);
   void describe_uplink();
-  simclock_reply_kind outcome_for_nobody(size_t card, Ipv4Address source, Ipv4Address destination);
+  simclock_reply_kind outcome_for_nobody(Ipv4Address source, Ipv4Address destination);
   void answer_cpuid(ByteView registers);
 
   std::unique_ptr<KernelProcess> kernel_;
   FileServer files_;
   BoardDisks disks_;
   GuestId id_;
-  std::span<devices::Uplink> uplinks_;  // By card.
+  devices::Uplink& uplink_;
   Listener& listener_;
   simclock_request latest_{};
   std::optional<ThreadPrices> prices_;
@@ -144,9 +129,8 @@ class Board {
   Duration writeback_ = kForever;
   Duration told_writeback_ = kForever;
   Instant grant_end_;
-  std::array<Room, SIMCLOCK_MAX_CARDS> rooms_;
-  simclock_drift drift_{};
-  bool has_drift_changed_ = false;
+  Instant room_at_ = Instant::min();  // The kernel sends no packet until then.
+  bool has_room_moved_ = false;
   bool holds_programs_ = false;
   bool is_unseen_ = false;
   bool has_sent_to_a_group_ = false;

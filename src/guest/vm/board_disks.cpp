@@ -24,10 +24,10 @@ void BoardDisks::begin_with(Instant now, const scenario::GuestSettings* settings
   }
 }
 
-void BoardDisks::change(Instant at, const scenario::GuestSettings* settings, uint64_t salt) {
+void BoardDisks::change(Instant at, const scenario::GuestSettings* settings) {
   for (size_t number = 0; number < disks_.size(); ++number) {
     Disk& disk = disks_[number];
-    if (devices::Retiming retiming = disk.queue.change(at, settings_of(number, settings), salt); retiming.moves_any()) {
+    if (devices::Retiming retiming = disk.queue.change(at, settings_of(number, settings)); retiming.moves_any()) {
       meet(number, devices::DiskFaultWatch::kTransfer);
       disk.statistics.follow(at, retiming);
       store_.faults(number).follow(retiming);

@@ -26,7 +26,7 @@ class BoardDisks {
 
   // With no settings, each has the defaults. Only requests from then on can meet a fault, and only if there is a watch.
   void begin_with(Instant now, const scenario::GuestSettings* settings, devices::DiskFaultWatch* watch);
-  void change(Instant at, const scenario::GuestSettings* settings, uint64_t salt = 0);
+  void change(Instant at, const scenario::GuestSettings* settings);
   // The kernel must then ask `retime` about each instant that it was given.
   [[nodiscard]] bool has_untold_changes() const { return has_untold_changes_; }
   [[nodiscard]] Instant retime(size_t disk, Instant given) const;

@@ -11,7 +11,6 @@ class KernelPrices {
   explicit KernelPrices(const scenario::Profile& profile);
 
   [[nodiscard]] const simclock_prices& fixed() const { return fixed_; }
-  void set_speed(uint32_t thousandths) { fixed_.speed = thousandths; }
   [[nodiscard]] uint64_t of_call(uint64_t number) const;
 
  private:

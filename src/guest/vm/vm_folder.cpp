@@ -11,7 +11,6 @@
 #include "guest/vm/init/protocol.h"
 #include "guest/vm/vm_guest.h"
 #include "guest/world.h"
-#include "scenario/cards.h"
 #include "scenario/vm_outlook.h"
 
 namespace simclock::vm {
@@ -54,10 +53,6 @@ std::string lines_of_guests(GuestId asker) {
       lines += names.empty() ? "" : fmt::format("{}\t{}\n", entry.addresses.front().text(), fmt::join(names, " "));
     };
     add_line(entry.names);
-    for (const auto& [name, address] : entry.cards) {
-      lines += fmt::format("{}\t{}\n", address.text(), name);
-      with_final_dots += fmt::format("{}\t{}.\n", address.text(), name);
-    }
     for (const auto& [network, names] : entry.scoped.networks) {
       for (const std::string& name : names) {
         add_line({name, guest::NameBook::with_network(name, network)});
@@ -87,18 +82,8 @@ std::map<std::string, std::string> etc_files(GuestId id, const scenario::Guest& 
           {"nsswitch.conf", fmt::format("passwd: files\ngroup: files\nhosts: files{}\n", has_server ? " dns" : "")}};
 }
 
-std::vector<FurtherCard> further_cards_of(GuestId guest) {
-  const scenario::Scenario& scenario = guest::world().scenario();
-  std::vector<FurtherCard> cards;
-  for (const scenario::Card& card : scenario::Cards(scenario).further_of(guest)) {
-    cards.push_back({card.address, scenario.subnets[card.subnet].mask()});
-  }
-  return cards;
-}
-
 // Guests can read the command line, and its length moves their memory, so it names nothing of this host's.
-std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t seed, const DiskStore& disks,
-                                      size_t further_cards) {
+std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t seed, const DiskStore& disks) {
   const Duration real_time_at_boot =
       std::chrono::seconds(guest::world().scenario().epoch_seconds) + guest.clock.offset - guest::kUptimeAtStart;
   std::vector<std::string> words{"linux",
@@ -120,9 +105,6 @@ std::vector<std::string> command_line(const scenario::Guest& guest, uint64_t see
                                  "quiet"};
   if (guest.reports_assertions) {
     words.emplace_back("assertions");
-  }
-  if (further_cards > 0) {
-    words.push_back(fmt::format("cards={}", 1 + further_cards));
   }
   return words;
 }
@@ -196,12 +178,12 @@ VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, const kernel::NameSe
     const std::string name = number == 0 ? "disk" : "disk " + guest.disks[number - 1].name;
     queues.emplace_back(scenario::Disk{}, Random(seed, name), guest::FaultDice(fmt::format("{} {}", name, life)));
   }
-  return {start_kernel(id_, command_line(guest, seed, disks_, further_cards_of(id_).size()), guest.memory_bytes),
+  return {start_kernel(id_, command_line(guest, seed, disks_), guest.memory_bytes),
           FileServer({what_init_needs(guest), disks_.take_which_are_blank(), purpose,
                       has_name_server(guest) ? std::optional(ServedNames{guest::world().names().entries(), names, seed,
                                                                          names_fault_seed, id_})
                                              : std::nullopt,
-                      outlook.has_quota, further_cards_of(id_)},
+                      outlook.has_quota},
                      id_, versions_.present, LowerTree(id_, versions_, etc_files(id_, guest)), std::move(kept_sectors)),
           BoardDisks(disks_, queues)};
 }

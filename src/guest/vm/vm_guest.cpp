@@ -10,17 +10,14 @@
 #include "guest/corruption_notes.h"
 #include "guest/guest.h"
 #include "guest/kernel/cpu/hidden_load.h"
-#include "guest/kernel/cpu/speed.h"
 #include "guest/kernel/net/ip/ip_header.h"
 #include "guest/kernel/services.h"
 #include "guest/vm/board.h"
-#include "guest/vm/drifting_clock.h"
 #include "guest/vm/file_intake.h"
 #include "guest/vm/housing.h"
 #include "guest/vm/vm_folder.h"
 #include "guest/vm/vm_output.h"
 #include "guest/world.h"
-#include "scenario/cards.h"
 
 namespace simclock::vm {
 namespace {
@@ -46,12 +43,8 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
         random_(guest::world().scenario().seed, spec().name),
         settings_(spec().first_settings()),
         services_(*this, spec()),
-        folder_(id) {
-    const scenario::Cards cards(guest::world().scenario());
-    for (const scenario::CardId card : cards.all_of(id)) {
-      uplinks_.emplace_back(cards.uplink(card));
-    }
-  }
+        uplink_(spec().uplink()),
+        folder_(id) {}
 
   Instant deliver(Instant due, ByteView packet) override {
     due = std::max(due, now_);
@@ -210,7 +203,7 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
     }
     if (board_) {
       now_ = std::max(now_, board_->now());
-      hidden_load_.add(now_, kernel::Speed(settings_.speed_thousandths).scale(board_->computed() - computed_));
+      hidden_load_.add(now_, board_->computed() - computed_);
       computed_ = board_->computed();
     }
   }
@@ -265,22 +258,12 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
         return board_ ? order(Order::Kind::kCorrupt) : corrupt_while_off();
       case EventKind::kRenew:
         return renew(spec().renewals[event.value]);
-      case EventKind::kReseed:
-        return reseed(guest::world().scenario().reseed_of(event).salt);
       case EventKind::kMove:
         names_.note_move(guest::world().names(), {event.value});
         return order(Order::Kind::kMove, event.value);
       default:
         return;
     }
-  }
-
-  void reseed(uint64_t salt) {
-    random_.stir(salt);
-    if (board_) {
-      board_->change_disks(now_, &settings_, salt);
-    }
-    order(Order::Kind::kReseed, static_cast<uint32_t>(random_.next()));
   }
 
   // Its own kernel formats a blank disk. That is done at once, since the run may end before the next boot.
@@ -306,13 +289,13 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
       return;
     }
     board_->add_counts_to(report_);
-    std::string kept_sectors = board_->tear_writes(now_, {guest::world().scenario(), spec().name, now_});
+    std::string kept_sectors = board_->tear_writes(now_, {guest::world().scenario().fault_seed, spec().name, now_});
     board_.reset();
     if (kept_sectors.empty()) {
       return;
     }
     scenario::Guest timed = spec();
-    timed.clock.offset = settings_.clock.offset + clock_.reading_at(now_);
+    timed.clock.offset = settings_.clock.offset + guest::kUptimeAtStart + (now_ - kStart);
     is_synced_ = false;
     power_on(timed, BootPurpose::kWriteKeptSectors, std::move(kept_sectors));
     board_->boot_until(kStart);
@@ -358,10 +341,7 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
     const uint32_t quota_before = settings_.quota_thousandths;
     settings_ = timeline_.settings(guest::world().scenario(), id_);
     disk_faults_.follow(event, settings_);
-    clock_.change(now_, settings_.clock.drift_ppb);
-    for (size_t card = 0; card < uplinks_.size(); ++card) {
-      uplinks_[card].change(now_, settings_.uplink_numbered(card));
-    }
+    uplink_.change(now_, settings_.uplink);
     if (settings_.quota_thousandths != quota_before) {
       order(Order::Kind::kQuota, settings_.quota_thousandths);
     }
@@ -374,8 +354,6 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
     if (board_) {
       board_->change_disks(now_, &settings_);
       board_->note_uplink_change(now_);
-      board_->set_speed(settings_.speed_thousandths);
-      board_->set_drift(clock_.present());
     }
     if (board_ && settings_.clock.offset > offset_before) {
       orders_.push_back(order_to_step(settings_.clock.offset - offset_before));
@@ -389,15 +367,12 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
     timed.address = names_.address_of(guest::world().names(), id_);
     is_ready_ = false;
     power_on(timed, BootPurpose::kRun);
-    board_->set_drift(clock_.for_boot_until(now_));
     board_->boot_until(now_);
-    board_->set_drift(clock_.present());
     if (!is_ready_) {
       throw VmFailure("it could not boot and copy its `files` in the time that it has before the run");
     }
     board_->give_disks(settings_, disk_faults_);
     board_->count_programs(guest::world().scenario().profiles.at(spec().cpu.profile), is_charged_for_computing());
-    board_->set_speed(settings_.speed_thousandths);
     computed_ = board_->computed();
     usage_at_boot_ = board_->usage(now_);
   }
@@ -411,7 +386,7 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
 
   void power_on(const scenario::Guest& guest, BootPurpose purpose, std::string kept_sectors = {}) {
     board_ = std::make_unique<Board>(folder_.boot(guest, names_, random_.next(), purpose, std::move(kept_sectors)), id_,
-                                     uplinks_, static_cast<Listener&>(*this));
+                                     uplink_, static_cast<Listener&>(*this));
   }
 
   void attempt_export(FileIntake& intake, const std::function<void()>& start) {
@@ -439,7 +414,7 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
       board_->add_counts_to(report_);
     }
     board_.reset();
-    std::ranges::for_each(uplinks_, [this](devices::Uplink& uplink) { uplink.lose_power(now_); });
+    uplink_.lose_power(now_);
     ring_.clear();
     orders_.clear();
     unobeyed_ = 0;
@@ -579,10 +554,9 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
   GuestId id_;
   Random random_;
   scenario::GuestSettings settings_;
-  DriftingClock clock_{settings_.clock.drift_ppb};
   kernel::NameServer::State names_{spec().dns};
   kernel::Services services_;
-  std::vector<devices::Uplink> uplinks_;  // By card.
+  devices::Uplink uplink_;
   VmFolder folder_;
   std::unique_ptr<Board> board_;  // While the power is on.
   std::deque<Arrival> inbox_;

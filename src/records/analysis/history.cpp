@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <array>
 #include <charconv>
 #include <deque>
 #include <map>
@@ -87,8 +86,6 @@ class HistoryReader final : public RecordVisitor {
       } else {
         history_.outcomes.push_back({guest, *event, noted->outcome});
       }
-    } else if (const auto strike = events::StrikeNote::parse(text)) {
-      add_strike(guest, at, *strike);
     } else if (text == events::kPutOffNote) {
       const auto exec =
           std::ranges::find(history_.outcomes.rbegin(), history_.outcomes.rend(), guest, &PastOutcome::guest);
@@ -122,24 +119,6 @@ class HistoryReader final : public RecordVisitor {
       std::from_chars(text.data(), text.data() + text.size(), bit);
       history_.flips.push_back({at, guest, valid_utf8(text.substr(text.find(' ') + 1)), bit});
     }
-  }
-
-  void add_strike(GuestId guest, Instant at, const events::StrikeNote& strike) {
-    using Kind = GuestEvent::Kind;
-    const GuestEvent* aim = strike.aim.place.in(scenario_.guests[guest]);
-    GuestEvent event{.at = at, .kind = strike.kind, .value = strike.value};
-    event.ends_one =
-        std::ranges::count(std::array{Kind::kStart, Kind::kResume, Kind::kRecover, Kind::kUnset, Kind::kRejoin},
-                           event.kind) > 0;
-    const bool is_blow = std::ranges::count(std::array{Kind::kKill, Kind::kPause, Kind::kCrash, Kind::kSignal,
-                                                       Kind::kSet, Kind::kHold, Kind::kCutOff},
-                                            event.kind) > 0;
-    if (aim == nullptr || aim->kind != Kind::kAim || !(is_blow || event.ends_one) ||
-        (event.changes_settings() && event.value >= scenario_.changes.size())) {
-      throw DamagedRecords(scenario_.guests[guest].name + " has noted a strike that is not in the scenario");
-    }
-    event.occurrence = is_blow ? aim->occurrence : scenario::kNoOccurrence;
-    history_.outcomes.push_back({guest, event, strike.aim.outcome, is_blow ? valid_utf8(strike.cause) : ""});
   }
 
   void end_corruption(GuestId guest, events::Outcome outcome) {

@@ -37,7 +37,6 @@ struct PastOutcome {
   GuestId guest = 0;
   scenario::GuestEvent event;  // With its instant, even if it has a cue.
   events::Outcome outcome = events::Outcome::kApplied;
-  std::string cause;  // What met its `upon`, if it had one.
 };
 
 // A `set` event has made a disk worse.

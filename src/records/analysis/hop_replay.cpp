@@ -45,9 +45,6 @@ Launch::Launch(const PastNetwork& past, const ShownPacket& packet)
       flow(network::flow_hash(packet.bytes, past.scenario.seed)),
       ports(network::ports_of(packet.bytes)),
       size(packet.size) {
-  const auto [from_card, to_card] = network::cards_of(past.numbering.cards(), source, receiver, packet.bytes);
-  from = from_card;
-  to = to_card;
   // Before version 5, a packet that had a route was recorded as having none if its TTL ran out.
   if (packet.fate == Fate::kTtlExpired ||
       (packet.fate == Fate::kNoRoute && past.settles_at_once && !past.lacks_turns)) {
@@ -160,10 +157,10 @@ void HopReplay::take_over(const HopReplay& earlier, uint64_t first_own) {
   }
 }
 
-std::optional<PortId> HopReplay::next_port(PortId came_from, network::StateId state, network::CardId receiver,
+std::optional<PortId> HopReplay::next_port(PortId came_from, network::StateId state, GuestId receiver,
                                            uint32_t flow) const {
   const scenario::RouterId router = past_.numbering.far_router(came_from);
-  if (!past_.states.connects(state, router, past_.numbering.cards().router_of(receiver))) {
+  if (!past_.states.connects(state, router, past_.scenario.guests[receiver].router)) {
     return std::nullopt;
   }
   const auto choices = past_.routes.choices(router, state, past_.order.ranks[receiver]);
@@ -171,8 +168,8 @@ std::optional<PortId> HopReplay::next_port(PortId came_from, network::StateId st
 }
 
 HopReplay::Way HopReplay::usual_way_of(const Launch& launch) const {
-  Way way{.to = launch.to, .flow = launch.flow};
-  for (PortId last = past_.numbering.uplink(launch.from);
+  Way way{.to = launch.receiver, .flow = launch.flow};
+  for (PortId last = past_.numbering.uplink(launch.source);
        way.end < way.ports.size() && !past_.numbering.is_downlink(last);) {
     last = way.ports[way.end++] = next_port(last, network::kAllLinksUp, way.to, way.flow).value();
   }
@@ -196,7 +193,7 @@ network::Port& HopReplay::port(PortId id) {
 }
 
 void HopReplay::launch(const Launch& sent, const Way& way) {
-  const PortId id = past_.numbering.uplink(sent.from);
+  const PortId id = past_.numbering.uplink(sent.source);
   if (unused_.empty()) {
     unused_.push_back(&packets_.emplace_back());
   }
@@ -226,7 +223,7 @@ network::StateId HopReplay::routes_for(const Moving& packet) {
 
 bool HopReplay::has_route(const Moving& packet) {
   return past_.states.connects(routes_for(packet), past_.numbering.far_router(packet.came_from),
-                               past_.numbering.cards().router_of(packet.way.to));
+                               past_.scenario.guests[packet.way.to].router);
 }
 
 void HopReplay::cross(Moving& packet) {

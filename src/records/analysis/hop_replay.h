@@ -6,7 +6,6 @@
 #include <set>
 
 #include "network/event_queue.h"
-#include "network/packet_cards.h"
 #include "network/partitions.h"
 #include "network/port.h"
 #include "network/route_table.h"
@@ -45,8 +44,6 @@ struct Launch {
   std::unique_ptr<Journey> chosen;  // With no hops. Null unless they are wanted.
   GuestId source = 0;
   GuestId receiver = 0;
-  network::CardId from = 0;
-  network::CardId to = 0;
   uint32_t flow = 0;
   uint32_t turn = 0;
   std::optional<network::PortId> expires_at;
@@ -82,7 +79,7 @@ class HopReplay {
   // A packet's first ports after its uplink, while all links are up. Finding them is much of the work, and needs no
   // order.
   struct Way {
-    network::CardId to = 0;
+    GuestId to = 0;
     uint32_t flow = 0;
     uint8_t next = 0;
     uint8_t end = 0;
@@ -99,7 +96,7 @@ class HopReplay {
   };
 
   // Nothing if the router has no route in that state.
-  [[nodiscard]] std::optional<PortId> next_port(PortId came_from, network::StateId state, network::CardId receiver,
+  [[nodiscard]] std::optional<PortId> next_port(PortId came_from, network::StateId state, GuestId receiver,
                                                 uint32_t flow) const;
   [[nodiscard]] Way usual_way_of(const Launch& launch) const;
   network::Port& port(PortId id);

@@ -10,7 +10,6 @@
 #include "network/cued_links.h"
 #include "network/partitions.h"
 #include "records/store/run_description.h"
-#include "scenario/cards.h"
 #include "scenario/name_list.h"
 #include "scenario/units.h"
 
@@ -44,14 +43,6 @@ std::pair<std::string, std::string> describe(const Scenario& scenario, GuestId g
       return {fmt::format("Corrupted {} on", scenario.corruptions[event.value].files), ""};
     case Kind::kRenew:
       return {"Gave", " " + scenario.guests[guest].renewals[event.value].text};
-    case Kind::kReseed:
-      return {"Drew anew the chance of", fmt::format(", by reseed {}", scenario.reseed_of(event).seed)};
-    case Kind::kHold:
-      return {"Held back a thread or connection of", ""};
-    case Kind::kCutOff:
-      return {"Cut off", ""};
-    case Kind::kRejoin:
-      return {"Connected", " again"};
     case Kind::kMove:
       return {"Gave", " the address " + Ipv4Address{event.value}.text()};
     default:
@@ -63,9 +54,9 @@ void add_guest_events(const Scenario& scenario, const std::vector<PastOutcome>& 
                       std::vector<PastEvent>& past) {
   // The events of one instant come by kind, with ends first. A guest that met them otherwise begins another round.
   using Order = std::tuple<Instant, size_t, size_t, uint32_t, std::pair<std::string, std::string>>;
-  std::array kinds = {Kind::kMove,  Kind::kStart,  Kind::kResume, Kind::kUnset,  Kind::kRelease, Kind::kKill,
-                      Kind::kPause, Kind::kSignal, Kind::kSet,    Kind::kCrash,  Kind::kExec,    Kind::kCorrupt,
-                      Kind::kRenew, Kind::kReseed, Kind::kHold,   Kind::kRejoin, Kind::kCutOff};
+  std::array kinds = {Kind::kMove, Kind::kStart,   Kind::kResume, Kind::kUnset, Kind::kRelease,
+                      Kind::kKill, Kind::kPause,   Kind::kSignal, Kind::kSet,   Kind::kCrash,
+                      Kind::kExec, Kind::kCorrupt, Kind::kRenew};
   if (is_by_kind_alone) {
     std::ranges::sort(kinds);
   }
@@ -73,14 +64,14 @@ void add_guest_events(const Scenario& scenario, const std::vector<PastOutcome>& 
   std::map<GuestId, Order> last;
   for (const PastOutcome& outcome : outcomes) {
     if (!has_changed_its_guest(scenario, outcome) ||
-        (outcome.event.changes_settings() && scenario.changes[outcome.event.value].is_of_router())) {
+        (outcome.event.changes_settings() &&
+         scenario.changes[outcome.event.value].sets(scenario::SettingsChange::kRouterDown))) {
       continue;
     }
     GuestEvent event = outcome.event;
     event.kind = event.kind == Kind::kRecover ? Kind::kStart : event.kind;
     auto words = describe(scenario, outcome.guest, event);
     words.second += outcome.outcome == events::Outcome::kClockWasAhead ? ", all but clock.offset" : "";
-    words.second += outcome.cause.empty() ? "" : ", upon " + outcome.cause;
     Order& before = last[outcome.guest];
     Order order{event.at, std::get<Instant>(before) == event.at ? std::get<1>(before) : 0,
                 std::ranges::find(kinds, event.kind) - kinds.begin(),
@@ -154,14 +145,11 @@ void add_router_changes(const Scenario& scenario, const events::Decisions& decis
     const Instant at = decisions.instant_of(occurrence.at, occurrence.cued);
     for (const scenario::RouterId router : change.routers) {
       std::vector<GuestId> guests;
-      const scenario::Cards cards(scenario);
-      for (scenario::CardId card = 0; card < cards.count(); ++card) {
-        if (cards.router_of(card) == router) {
-          guests.push_back(cards.guest_of(card));
+      for (GuestId guest = 0; guest < scenario.guests.size(); ++guest) {
+        if (scenario.guests[guest].router == router) {
+          guests.push_back(guest);
         }
       }
-      std::ranges::sort(guests);
-      guests.erase(std::unique(guests.begin(), guests.end()), guests.end());
       const std::string what = fmt::format("down={} on the router {}{}", change.down, scenario.network.routers[router],
                                            guests.empty() ? "" : ", that of " + list_of(scenario, guests));
       past.push_back({at, "router", guests, "Set " + what});

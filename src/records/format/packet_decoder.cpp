@@ -27,7 +27,6 @@ PacketDecoder::Run PacketDecoder::read(ColumnReaders& columns) {
     packet.protocol = flow.key.protocol;
     packet.source_port = be16toh(load<uint16_t>(&flow.key.ports[0]));
     packet.destination_port = be16toh(load<uint16_t>(&flow.key.ports[2]));
-    packet.destination_address = {be32toh(load<uint32_t>(&flow.key.addresses[4]))};
     read_times(packet, guest, flow, columns);
   }
   if (with_bytes_) {

@@ -16,7 +16,6 @@ struct TracedPacket : PacketEvent {
   uint8_t protocol = 0;
   uint16_t source_port = 0;
   uint16_t destination_port = 0;
-  Ipv4Address destination_address;
   uint32_t flow = 0;  // A small number that the packets of one flow to one guest share, for a while.
   ByteView bytes;     // Its headers, and its payload in a full trace; if they were asked for.
 };

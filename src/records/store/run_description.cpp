@@ -205,8 +205,6 @@ scenario::Guest guest_from(const Json& json, const Scenario& run) {
       guest.renewals.push_back({.text = event.at("text")});
     }
     require(kind != Kind::kCorrupt || guest.events.back().value < run.corruptions.size(), "a corruption is not there");
-    require(kind != Kind::kReseed || guest.events.back().cued || guest.events.back().value < run.reseeds.size(),
-            "a reseed is not there");
   }
   for (const Json& address : json.value("later_addresses", Json::array())) {
     guest.later_addresses.push_back({inet_network(address.get<std::string>().c_str())});
@@ -332,8 +330,7 @@ Network network_from(const std::string& text, const Scenario& run) {
   require(json.at("links") == Json::array() && links.size() % 3 == 0, "its links are no list of three numbers each");
   Network network{.routers = json.at("routers")};
   const size_t routers = network.routers.size();
-  const auto has_router = [&](const auto& each) { return each.router < routers; };
-  require(std::ranges::all_of(run.guests, has_router) && std::ranges::all_of(run.cards, has_router),
+  require(std::ranges::all_of(run.guests, [&](const auto& guest) { return guest.router < routers; }),
           "a guest's router is not there");
   for (const scenario::Occurrence& occurrence : run.occurrences) {
     require(std::ranges::all_of(occurrence.router_change.routers, [&](uint32_t router) { return router < routers; }),
@@ -423,18 +420,12 @@ void add_picks_and_changes(const Scenario& scenario, Json& json) {
   for (const scenario::Corruption& corruption : scenario.corruptions) {
     json["corruptions"].push_back({{"files", corruption.files}, {"bits", corruption.bits}});
   }
-  for (const scenario::Reseed& reseed : scenario.reseeds) {
-    json["reseeds"].push_back({{"at_ns", to_ns(reseed.at)}, {"seed", reseed.seed}, {"salt", reseed.salt}});
-  }
   for (const scenario::Occurrence& occurrence : scenario.occurrences) {
     json["occurrences"].push_back({{"at_ns", to_ns(occurrence.at)},
                                    {"action", occurrence.action},
                                    {"picks", occurrence.picks},
                                    {"held_already", occurrence.held_already}});
     add_cue(occurrence.cued, json["occurrences"].back());
-    if (occurrence.is_optional) {
-      json["occurrences"].back()["optional"] = true;
-    }
     if (const scenario::RouterChange& change = occurrence.router_change; !change.routers.empty()) {
       json["occurrences"].back().update({{"routers", change.routers}, {"down", change.down}});
       if (change.length != kForever) {
@@ -447,10 +438,6 @@ void add_picks_and_changes(const Scenario& scenario, Json& json) {
                                {"keys", change.keys},
                                {"downlink", to_json(change.values.downlink)},
                                {"uplink", to_json(change.values.uplink)}});
-    for (const auto& [subnet, downlink, uplink] : change.values.cards) {
-      json["changes"].back()["cards"].push_back(
-          {{"subnet", subnet}, {"downlink", to_json(downlink)}, {"uplink", to_json(uplink)}});
-    }
   }
 }
 
@@ -470,10 +457,6 @@ void read_picks_and_changes(const Json& json, size_t guests, Scenario& run) {
   for (const Json& corruption : json.value("corruptions", Json::array())) {
     run.corruptions.push_back({corruption.at("files"), corruption.at("bits")});
   }
-  for (const Json& reseed : json.value("reseeds", Json::array())) {
-    run.reseeds.push_back({instant_from(reseed.at("at_ns")), reseed.at("seed"), reseed.at("salt")});
-  }
-  require(std::ranges::is_sorted(run.reseeds, {}, &scenario::Reseed::at), "its reseeds are out of order");
   for (const Json& pick : json.value("picks", Json::array())) {
     run.picks.push_back(
         {instant_from(pick.at("at_ns")), index_from(pick.at("watch"), run.watches.size()), cued_from(pick, run)});
@@ -486,7 +469,6 @@ void read_picks_and_changes(const Json& json, size_t guests, Scenario& run) {
     run.occurrences.push_back({instant_from(occurrence.at("at_ns")), cued_from(occurrence, run),
                                occurrence.at("action"), indexes_from(occurrence.at("picks"), run.picks.size()),
                                indexes_from(occurrence.at("held_already"), guests)});
-    run.occurrences.back().is_optional = occurrence.value("optional", false);
     if (occurrence.contains("routers")) {
       run.occurrences.back().router_change = {
           occurrence.at("routers"), occurrence.at("down"),
@@ -497,49 +479,6 @@ void read_picks_and_changes(const Json& json, size_t guests, Scenario& run) {
     run.changes.push_back({change.at("keys"),
                            {.downlink = spec_from(change.at("downlink")), .uplink = spec_from(change.at("uplink"))},
                            change.at("text")});
-    for (const Json& card : change.value("cards", Json::array())) {
-      run.changes.back().values.cards.push_back({index_from(card.at("subnet"), run.subnets.size()),
-                                                 spec_from(card.at("downlink")), spec_from(card.at("uplink"))});
-    }
-  }
-}
-
-void add_cards(const Scenario& scenario, Json& json) {
-  for (const scenario::Subnet& subnet : scenario.subnets) {
-    json["subnets"].push_back(
-        {{"name", subnet.name}, {"address", subnet.first.text()}, {"prefix_bits", subnet.prefix_bits}});
-  }
-  for (const scenario::Card& card : scenario.cards) {
-    Json& entry = json["cards"].emplace_back(Json{{"guest", card.guest},
-                                                  {"subnet", card.subnet},
-                                                  {"name", card.name},
-                                                  {"address", card.address.text()},
-                                                  {"router", card.router},
-                                                  {"downlink", to_json(card.access)}});
-    for (const auto& [key, link] :
-         {std::pair{"uplink", &card.unequal_uplink}, {"fastest_access", &card.fastest_access}}) {
-      if (link->has_value()) {
-        entry[key] = to_json(**link);
-      }
-    }
-  }
-}
-
-void read_cards(const Json& json, size_t guests, Scenario& run) {
-  const auto address_in = [](const Json& entry) {
-    return Ipv4Address{inet_network(entry.at("address").get<std::string>().c_str())};
-  };
-  for (const Json& subnet : json.value("subnets", Json::array())) {
-    require(subnet.at("prefix_bits") >= 1 && subnet.at("prefix_bits") <= 32, "a subnet has an impossible size");
-    run.subnets.push_back({subnet.at("name"), address_in(subnet), subnet.at("prefix_bits")});
-  }
-  for (const Json& card : json.value("cards", Json::array())) {
-    const auto link = [&](const char* key) {
-      return card.contains(key) ? std::optional(spec_from(card.at(key))) : std::nullopt;
-    };
-    run.cards.push_back({index_from(card.at("guest"), guests), index_from(card.at("subnet"), run.subnets.size()),
-                         card.at("name"), address_in(card), card.at("router"), spec_from(card.at("downlink")),
-                         link("uplink"), link("fastest_access")});
   }
 }
 
@@ -601,7 +540,6 @@ void describe_run(const std::filesystem::path& results, const Scenario& scenario
   if (scenario.fault_seed != scenario.seed) {
     run["fault_seed"] = scenario.fault_seed;
   }
-  add_cards(scenario, run);
   add_picks_and_changes(scenario, run);
   for (const scenario::Metric& metric : scenario.metrics) {
     run["metrics"].push_back(metric.name);
@@ -629,7 +567,6 @@ Scenario read_run(const std::filesystem::path& results, const RecordsManifest& m
                  .window = duration_from(json.at("window_ns")),
                  .trace = from_name<scenario::TraceLevel>(json.at("trace"), kTraceLevels),
                  .epoch_seconds = json.at("epoch_seconds")};
-    read_cards(json, guests.size(), run);
     read_picks_and_changes(json, guests.size(), run);
     for (const Json& name : json.value("metrics", Json::array())) {
       run.metrics.push_back(metric_from(name, json.value("metric_rules", Json::object()), guests.size()));

@@ -15,9 +15,8 @@ namespace simclock::records {
 using ChooseGuests = std::function<std::vector<bool>(const std::vector<scenario::Guest>&)>;
 
 // In the order of scenario::GuestEvent::Kind.
-inline constexpr std::array kGuestEventNames = {"kill",   "start",   "pause", "resume",  "signal",  "set",  "unset",
-                                                "crash",  "recover", "exec",  "release", "corrupt", "move", "renew",
-                                                "reseed", "aim",     "hold",  "cut_off", "rejoin"};
+inline constexpr std::array kGuestEventNames = {"kill",  "start",   "pause", "resume",  "signal",  "set",  "unset",
+                                                "crash", "recover", "exec",  "release", "corrupt", "move", "renew"};
 
 // Whether a process has a `restart`. What read_run returns tells that too.
 bool may_restart(const scenario::Scenario& scenario);

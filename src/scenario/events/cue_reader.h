@@ -25,8 +25,6 @@ class CueReader {
 
   // An event's `when`. `read_guests` gives those that a part of it names, in order.
   CueId read_when(const Field& when, const std::function<std::vector<GuestId>(const Field&)>& read_guests);
-  // The first report by any of them that the system is set up, as Antithesis's SDKs make it.
-  CueId await_set_up(std::vector<GuestId> among);
 
  private:
   struct Need {

@@ -33,13 +33,11 @@ void renumber_holds(std::vector<GuestAction>& actions) {
 class EventList {
  public:
   // For every event, before any is added.
-  void expect(const GuestEvent& event, const Scenario& scenario) {
-    const Kind kind = event.kind == Kind::kAim ? scenario.aims[event.value].blow : event.kind;
-    depends_on_the_run_ |= event.kind == Kind::kAim && is_a_hold({.kind = kind});
+  void expect(const GuestEvent& event) {
     depends_on_the_run_ |= is_a_hold(event) && (event.pick != kNoPick || event.cued);
-    may_crash_ |= kind == Kind::kCrash;
-    may_be_killed_ |= kind == Kind::kKill;
-    may_be_paused_ |= kind == Kind::kPause;
+    may_crash_ |= event.kind == Kind::kCrash;
+    may_be_killed_ |= event.kind == Kind::kKill;
+    may_be_paused_ |= event.kind == Kind::kPause;
   }
 
   // Returns whether it may have an effect.
@@ -88,8 +86,6 @@ void for_each_event(const GuestAction& action, const Scenario& scenario, Visit v
   action.targets.for_each_candidate(scenario, [&](GuestId guest, PickId pick) {
     GuestEvent event = action.event;
     event.pick = pick;
-    // An awaited process would not be heard to the end.
-    event.is_optional = event.is_optional && !scenario.guests[guest].is_awaited();
     event.value = action.values.empty() ? event.value : action.values.at(guest);
     visit(guest, event);
   });
@@ -103,8 +99,7 @@ void apply_guest_actions(std::vector<GuestAction> actions, Scenario& scenario) {
   std::vector<EventList> lists(scenario.guests.size());
   std::vector<bool> has_drawn_step(scenario.guests.size());
   for (const GuestAction& action : actions) {
-    for_each_event(action, scenario,
-                   [&](GuestId guest, const GuestEvent& event) { lists[guest].expect(event, scenario); });
+    for_each_event(action, scenario, [&](GuestId guest, const GuestEvent& event) { lists[guest].expect(event); });
   }
   for (const GuestAction& action : actions) {
     bool named_any = false;
@@ -115,7 +110,7 @@ void apply_guest_actions(std::vector<GuestAction> actions, Scenario& scenario) {
         if (action.is_drawn && scenario.changes[event.value].sets("clock.offset")) {
           has_drawn_step[id] = true;
         }
-        action.written.blame([&] { admit_change(event, scenario, id, has_drawn_step[id]); });
+        action.written.blame([&] { admit_change(event, scenario, guest, has_drawn_step[id]); });
       }
       named_any = true;
       if (lists[id].add(event, guest.events)) {

@@ -60,14 +60,16 @@ struct Range {
   std::string drawn;
 };
 
-std::string draw(const std::string& key, const std::string& least_text, const std::string& most_text, bool is_log,
-                 Random& random) {
+std::string draw(const std::string& key, const std::string& least_text, const std::string& most_text, Random& random) {
   Amount least = kAmountsByKey.at(key)(least_text);
   const Amount most = kAmountsByKey.at(key)(most_text);
   if (most.unit != least.unit) {
     throw InputError("both ends of a range must be in bytes, or both in packets");
   }
-  least.steps = draw_between(least.steps, most.steps, is_log, least_text + ".." + most_text, random);
+  if (most.steps < least.steps) {
+    throw InputError(fmt::format("the range {}..{} ends before it starts", least_text, most_text));
+  }
+  least.steps += static_cast<int64_t>(random.below(most.steps - least.steps + 1));
   return least.text();
 }
 
@@ -79,13 +81,9 @@ void find_ranges(const Field& map, DocumentNode& copy, Random& random, std::vect
       find_ranges(*value, child, random, ranges);
     } else if (value && !value->is_list() && kAmountsByKey.contains(child.key)) {
       if (value->text().find("..") != std::string::npos) {
-        bool is_log = false;
-        const auto ends = value->as([&](std::string_view text) {
-          is_log = take_log(text);
-          return split_range(text);
-        });
+        const auto ends = value->as(split_range);
         Range range{&child, ends.first, ends.second};
-        range.drawn = value->blame([&] { return draw(child.key, range.least, range.most, is_log, random); });
+        range.drawn = value->blame([&] { return draw(child.key, range.least, range.most, random); });
         ranges.push_back(std::move(range));
       }
     }

@@ -183,8 +183,6 @@ void RenewalReader::read_programs(const Field& event, GuestId id, Renewal& renew
       process.environment = next++->environment;
     } else if (process.role == Process::Role::kCheck) {
       process = blamed.blame([&] { return further_process_in(version, process); });
-    } else if (process.role == Process::Role::kTest) {
-      process.environment = version.processes.front().environment;
     } else if (process.role == Process::Role::kExec) {
       break;
     }

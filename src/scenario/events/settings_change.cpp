@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "scenario/cards.h"
 #include "scenario/guests/cpu_reader.h"
 #include "scenario/guests/disk_reader.h"
 #include "scenario/guests/name_reader.h"
@@ -37,48 +36,12 @@ void read_change_of_disk(const Field& field, Disk& disk) {
   }
 }
 
-void read_change_of_link(const Field& owner, LinkSpec& downlink, LinkSpec& uplink) {
-  if (const auto access = owner.find("access")) {
-    downlink = uplink = read_access_patch(*access, {"down"}).applied_to({});
-    access->read("upload", uplink.bandwidth, parse_bandwidth);
-  }
-}
-
-// The card's least latency and most bandwidth, with that change too.
-std::optional<LinkSpec> fastest_with(const SettingsChange& change, const LinkSpec& downlink, const LinkSpec& uplink,
-                                     const Cards& cards, CardId card) {
-  const std::string key = cards.key_of_link(card);
-  if (!change.sets_any_under(key)) {
-    return cards.fastest_access(card);
-  }
-  LinkSpec best = cards.fastest_access(card).value_or(cards.downlink(card));
-  best.latency = change.sets(key + "latency") ? std::min(best.latency, downlink.latency) : best.latency;
-  best.bandwidth = {std::max({best.bandwidth.bits_per_second, cards.uplink(card).bandwidth.bits_per_second,
-                              change.sets(key + "bandwidth") ? downlink.bandwidth.bits_per_second : 0,
-                              change.sets(key + "upload") ? uplink.bandwidth.bits_per_second : 0})};
-  return best;
-}
-
-void admit_change_of_links(const SettingsChange& change, Scenario& scenario, GuestId id) {
-  const Cards cards(scenario);
-  scenario.guests[id].fastest_access = fastest_with(change, change.values.downlink, change.values.uplink, cards, id);
-  for (const auto& [subnet, downlink, uplink] : change.values.cards) {
-    const std::optional<CardId> card = cards.for_address(id, scenario.subnets[subnet].first);
-    if (!card) {
-      throw InputError(
-          fmt::format("{} has no card called '{}'", scenario.guests[id].name, scenario.subnets[subnet].name));
-    }
-    scenario.cards[*card - scenario.guests.size()].fastest_access =
-        fastest_with(change, downlink, uplink, cards, *card);
-  }
-}
-
 void add_keys(const Field& part, const std::string& prefix, SettingsChange& change) {
   for (const Field& setting : part.entries()) {
     if (!part.find(setting.key())) {
       continue;
     }
-    if (prefix == "disks." || (prefix.starts_with("cards.") && setting.is_map())) {
+    if (prefix == "disks.") {
       add_keys(setting, prefix + setting.key() + ".", change);
     } else if (setting.is_map()) {
       add_key(prefix + setting.key(),
@@ -86,7 +49,7 @@ void add_keys(const Field& part, const std::string& prefix, SettingsChange& chan
     } else {
       add_key(prefix + setting.key(), setting.text(), change);
     }
-    if (setting.key() == "like" && prefix != "disks." && prefix != "cards.") {
+    if (setting.key() == "like" && prefix != "disks.") {
       for (const char* key : kKeysOfLike) {
         change.keys.push_back(prefix + key);
       }
@@ -114,8 +77,8 @@ void admit_change_of_disks(const SettingsChange& change, const Guest& guest) {
 
 }  // namespace
 
-SettingsChange read_settings_change(const Field& set, bool is_temporary, const std::vector<Subnet>& subnets) {
-  set.allow_keys({"disk", "disks", "access", "cards", "clock", "cpu", "dns"});
+SettingsChange read_settings_change(const Field& set, bool is_temporary) {
+  set.allow_keys({"disk", "disks", "access", "clock", "cpu", "dns"});
   SettingsChange change;
   GuestSettings& values = change.values;
   if (const auto disk = set.find("disk")) {
@@ -125,17 +88,9 @@ SettingsChange read_settings_change(const Field& set, bool is_temporary, const s
     values.disks.push_back({.name = disk.key()});
     read_change_of_disk(disk, values.disks.back().settings);
   }
-  read_change_of_link(set, values.downlink, values.uplink);
-  for (const Field& card : set.entries_of("cards")) {
-    card.allow_keys({"access"});
-    CardSettings& changed = values.cards.emplace_back();
-    read_change_of_link(card, changed.downlink, changed.uplink);
-    changed.subnet = std::ranges::find(subnets, card.key(), &Subnet::name) - subnets.begin();
-    if (changed.subnet == subnets.size()) {
-      std::vector<std::string_view> known;
-      std::ranges::transform(subnets, std::back_inserter(known), &Subnet::name);
-      card.fail(unknown_name("card", card.key(), known));
-    }
+  if (const auto access = set.find("access")) {
+    values.downlink = values.uplink = read_access_patch(*access, {"down"}).applied_to({});
+    access->read("upload", values.uplink.bandwidth, parse_bandwidth);
   }
   if (const auto clock = set.find("clock")) {
     clock->allow_keys({"offset", "drift"});
@@ -146,10 +101,7 @@ SettingsChange read_settings_change(const Field& set, bool is_temporary, const s
     }
   }
   if (const auto cpu = set.find("cpu")) {
-    cpu->allow_keys({"speed", "quota", "stalls"});
-    if (const auto stalls = cpu->find("stalls")) {
-      values.thread_stalls = read_stalls(*stalls);
-    }
+    cpu->allow_keys({"speed", "quota"});
     cpu->read("quota", values.quota_thousandths, parse_quota);
     cpu->read("speed", values.speed_thousandths, parse_speed);
   }
@@ -171,27 +123,32 @@ SettingsChange read_settings_change(const Field& set, bool is_temporary, const s
   return change;
 }
 
-void admit_change(const GuestEvent& event, Scenario& scenario, GuestId id, bool is_left_to_chance) {
-  const Guest& guest = scenario.guests[id];
+void admit_change(const GuestEvent& event, const Scenario& scenario, Guest& guest, bool is_left_to_chance) {
   const SettingsChange& change = scenario.changes[event.value];
-  for (const char* key : {"disk.size", "cpu.stalls"}) {
+  for (const char* key : {"disk.size", "clock.drift", "cpu.speed"}) {
     if (guest.kind == GuestKind::kVm && change.sets(key)) {
       throw InputError(fmt::format("{} is of kind: vm, so its {} cannot change", guest.name, key));
     }
   }
-  if (change.sets("cpu.stalls") && guest.cpu.model != Cpu::Model::kModelled) {
-    throw InputError(
-        fmt::format("{}: only a CPU of model: modelled can stop its threads at any instruction", guest.name));
-  }
   admit_change_of_disks(change, guest);
   const GuestSettings& values = change.values;
+  if (guest.kind == GuestKind::kVm && change.sets("disk.writeback") && values.disk.writeback < kWritebackOfVm) {
+    throw InputError(fmt::format("{}: {}", guest.name, kWritebackOfVmIsFixed));
+  }
   check_quota(values.quota_thousandths, guest.cpu);
   // What was drawn is no mistake of the user's, so the run only counts it as missed.
   if (!is_left_to_chance && change.sets("clock.offset") &&
       values.clock.offset < furthest_clock_offset(scenario, guest, event.cued.cue)) {
     throw InputError(fmt::format("this would move {}'s clock back; an offset may only grow", guest.name));
   }
-  admit_change_of_links(change, scenario, id);
+  if (std::ranges::any_of(change.keys, [](const std::string& key) { return key.starts_with("access."); })) {
+    LinkSpec best = guest.fastest_access.value_or(guest.access);
+    best.latency = change.sets("access.latency") ? std::min(best.latency, values.downlink.latency) : best.latency;
+    best.bandwidth = {std::max({best.bandwidth.bits_per_second, guest.uplink().bandwidth.bits_per_second,
+                                change.sets("access.bandwidth") ? values.downlink.bandwidth.bits_per_second : 0,
+                                change.sets("access.upload") ? values.uplink.bandwidth.bits_per_second : 0})};
+    guest.fastest_access = best;
+  }
 }
 
 }  // namespace simclock::scenario

@@ -4,7 +4,6 @@
 #include <charconv>
 #include <cmath>
 
-#include "scenario/guests/disk_reader.h"
 #include "scenario/units.h"
 
 namespace simclock::scenario {
@@ -54,7 +53,7 @@ Cpu read_cpu(const Field& field, ProfileFiles& profiles) {
     cpu.model = read_model(field);
     return cpu;
   }
-  field.allow_keys({"model", "cores", "speed", "profile", "quota", "period", "stalls"});
+  field.allow_keys({"model", "cores", "speed", "profile", "quota", "period"});
   if (const auto model = field.find("model")) {
     cpu.model = read_model(*model);
   }
@@ -69,12 +68,6 @@ Cpu read_cpu(const Field& field, ProfileFiles& profiles) {
     cpu.quota_thousandths = quota->as(parse_quota);
     quota->blame([&] { check_quota(cpu.quota_thousandths, cpu); });
   }
-  if (const auto stalls = field.find("stalls")) {
-    cpu.stalls = read_stalls(*stalls);
-    if (cpu.model != Cpu::Model::kModelled) {
-      stalls->fail("only a CPU of model: modelled can stop its threads at any instruction");
-    }
-  }
   return cpu;
 }
 
@@ -85,8 +78,11 @@ void check_cpu_of_vm(const Field& field, const Cpu& cpu) {
   if (cpu.cores != 1) {
     field.require("cores").fail("a guest of kind: vm has one core");
   }
-  if (cpu.stalls != ThreadStalls{}) {
-    field.require("stalls").fail("the threads of a guest of kind: vm cannot be stalled");
+  if (cpu.speed_thousandths != Cpu{}.speed_thousandths) {
+    field.require("speed").fail("a guest of kind: vm has only the usual speed");
+  }
+  if (cpu.profile != Cpu{}.profile) {
+    field.require("profile").fail("a guest of kind: vm has only the built-in profile");
   }
 }
 

@@ -53,6 +53,26 @@ std::pair<Duration, Duration> parse_range_of_times(std::string_view text) {
   return range;
 }
 
+DiskStalls read_stalls(const Field& field) {
+  if (!field.is_map()) {
+    if (field.is_list() || field.text() != "none") {
+      field.fail("write a period and a length, such as {every: 1s..5s, for: 20ms}, or none");
+    }
+    return {};
+  }
+  field.allow_keys({"every", "for"});
+  const auto [least_period, most_period] = field.require("every").as(parse_range_of_times);
+  const auto [shortest, longest] = field.require("for").as(parse_range_of_times);
+  if (least_period < 1ms) {
+    field.require("every").fail("stalls may come at most once in 1ms");
+  }
+  if (longest * 100 > least_period * 99) {
+    field.require("for").fail(
+        "`every` counts from the start of one stall to the start of the next, so `for` may be at most 99% of it");
+  }
+  return longest == 0ns ? DiskStalls{} : DiskStalls{least_period, most_period, shortest, longest};
+}
+
 struct DiskPreset {
   Duration latency;
   int64_t iops;
@@ -175,31 +195,14 @@ void fit_disk_to_vm(const std::optional<Field>& field, bool is_raw, Disk& disk) 
 
 }  // namespace
 
-DiskStalls read_stalls(const Field& field) {
-  if (!field.is_map()) {
-    if (field.is_list() || field.text() != "none") {
-      field.fail("write a period and a length, such as {every: 1s..5s, for: 20ms}, or none");
-    }
-    return {};
-  }
-  field.allow_keys({"every", "for"});
-  const auto [least_period, most_period] = field.require("every").as(parse_range_of_times);
-  const auto [shortest, longest] = field.require("for").as(parse_range_of_times);
-  if (least_period < 1ms) {
-    field.require("every").fail("stalls may come at most once in 1ms");
-  }
-  if (longest * 100 > least_period * 99) {
-    field.require("for").fail(
-        "`every` counts from the start of one stall to the start of the next, so `for` may be at most 99% of it");
-  }
-  return longest == 0ns ? DiskStalls{} : DiskStalls{least_period, most_period, shortest, longest};
-}
-
 void fit_disks_to_vm(const Field& field, Guest& guest) {
-  // The kernel's command line lists them.
+  // The kernel's command line lists them, and they lie in one file of the host's.
   constexpr size_t kMostDisksOfVm = 31;
   constexpr uint64_t kMostBytesOfVm = uint64_t{15} << 40;
   fit_disk_to_vm(field.find("disk"), false, guest.disk);
+  if (guest.disk.writeback < kWritebackOfVm) {
+    field.require("disk").require("writeback").fail(kWritebackOfVmIsFixed);
+  }
   uint64_t bytes = guest.disk.size;
   for (size_t index = 0; const Field& entry : field.given_entries_of("disks")) {
     NamedDisk& disk = guest.disks[index++];

@@ -8,14 +8,15 @@
 
 namespace simclock::scenario {
 
+inline constexpr Duration kWritebackOfVm = 30s;
+inline constexpr const char* kWritebackOfVmIsFixed =
+    "Linux writes back by itself after about 30s, so a guest of kind: vm cannot have a shorter disk.writeback; set "
+    "the sysctls vm.dirty_expire_centisecs and vm.dirty_writeback_centisecs instead";
 inline constexpr const char* kWritebackOfVmIsForAllDisks =
     "a guest of kind: vm has one `writeback` for all its disks, under `disk`";
 
 // The settings that `like` stands for.
 inline constexpr auto kKeysOfLike = std::to_array<const char*>({"fsync", "bandwidth", "latency", "iops", "seek"});
-
-// A `stalls`, of a disk or a CPU.
-DiskStalls read_stalls(const Field& field);
 
 // Changes those of the disk's settings that the field gives.
 void read_disk(const Field& field, Disk& disk);

@@ -13,13 +13,6 @@
 
 namespace simclock::scenario {
 
-GuestList::GuestList(std::vector<Guest>& guests) : guests_(guests) {
-  for (GuestId id = 0; id < guests.size(); ++id) {
-    ids_.emplace(boost::to_lower_copy(guests[id].name), id);
-    groups_[guests[id].group].push_back(id);
-  }
-}
-
 Ipv4Address GuestList::next_address() {
   while (reserved_.contains(next_address_) || by_address_.contains(next_address_)) {
     ++next_address_;

@@ -14,8 +14,7 @@ namespace simclock::scenario {
 // Collects a scenario's guests within the limits, and knows them and their groups by name.
 class GuestList {
  public:
-  // Any that it begins with are those of a run that is over, and can only be looked up.
-  explicit GuestList(std::vector<Guest>& guests);
+  explicit GuestList(std::vector<Guest>& guests) : guests_(guests) {}
 
   // The first, from 10.0.0.1, that no guest has or has reserved.
   [[nodiscard]] Ipv4Address next_address();

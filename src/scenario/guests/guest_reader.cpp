@@ -27,7 +27,7 @@ constexpr auto kGuestKeys = std::to_array<std::string_view>(
      "env",        "files",   "tcp",       "disk",   "cpu",     "clock",   "host",     "user",    "isolate",
      "kind",       "core_at", "memory",    "sysctl", "members", "image",   "mounts",   "groups",  "workdir",
      "entrypoint", "args",    "ready",     "after",  "delay",   "restart", "hostname", "aliases", "names",
-     "dns",        "address", "container", "disks",  "keep",    "cards"});
+     "dns",        "address", "container", "disks",  "keep"});
 
 int64_t count_of(const Field& group) { return group.integer_or("count", 1, 0, kMaxGuests); }
 
@@ -170,6 +170,9 @@ void check_clock_of_vm(const Field& field, int64_t epoch_seconds, const ClockErr
         "Linux cannot set its clock to this `epoch` plus `clock.offset`: for a guest of kind: vm, that must be from "
         "1970-01-01T00:01:40Z to the end of 2231");
   }
+  if (clock.drift_ppb != 0) {
+    field.require("clock").require("drift").fail("a guest of kind: vm cannot have a drifting clock");
+  }
 }
 
 void read_vm_settings(const Field& field, int64_t epoch_seconds, Guest& guest) {
@@ -205,6 +208,17 @@ void read_process_guest_settings(const Field& field, Guest& guest) {
   }
   if (const auto misplaced = field.find("sysctl")) {
     misplaced->fail("this key is only for guests of kind: vm");
+  }
+}
+
+// The router's port towards a guest is a port like any other, but the wire has its own speed and is clean.
+void read_access(const Field& field, const LinkPatch& link_defaults, Guest& guest) {
+  guest.access = LinkPatch{.queue = link_defaults.queue, .ecn = link_defaults.ecn}.applied_to(guest.access);
+  if (const auto access = field.find("access")) {
+    guest.access = read_access_patch(*access).applied_to(guest.access);
+    if (const auto upload = access->find("upload")) {
+      guest.set_upload_bandwidth(upload->as(parse_bandwidth));
+    }
   }
 }
 
@@ -252,7 +266,7 @@ void define_group_counts(const Field& guests, Scope& scope) {
 
 void read_guests(const Field& guests, const Topology& topology, const LinkPatch& link_defaults, Bundle& bundle,
                  ProfileFiles& profiles, uint64_t seed, int64_t epoch_seconds, Programs& programs, CueReader& cues,
-                 CardReader& cards, GuestList& guest_list) {
+                 GuestList& guest_list) {
   RouterPicker router_picker(topology);
   const std::map<std::string, Ipv4Address> fixed = read_fixed_addresses(guests, guest_list);
   for (const Field& group : guests.entries()) {
@@ -270,7 +284,7 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
       if (members.has_own(index, "at")) {
         guest.router = router_picker.place(field, count)[index];
       }
-      std::tie(guest.access, guest.unequal_uplink) = read_access(field, link_defaults);
+      read_access(field, link_defaults, guest);
       read_names(field, guest);
       read_container(field, guest);
       guest.disks = read_named_disks(field);
@@ -286,12 +300,10 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
       } else {
         read_process_guest_settings(field, guest);
       }
-      cards.read(field, guest, index, count, members.has_own(index, "cards"));
       guest_list.add(std::move(guest), group);
     }
   }
   guest_list.check_aliases();
-  cards.finish();
   cues.order_guests();
 }
 

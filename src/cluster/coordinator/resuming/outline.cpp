@@ -81,13 +81,6 @@ bool strikes_by_chance(const scenario::LinkSpec& link, const scenario::LinkSpec&
          is_set(&LinkSpec::jitter);
 }
 
-bool changes_link_by_chance(const scenario::SettingsChange& change) {
-  return strikes_by_chance(change.values.downlink) ||
-         std::ranges::any_of(change.values.cards,
-                             [](const scenario::CardSettings& card) { return strikes_by_chance(card.downlink); }) ||
-         std::ranges::any_of(change.keys, [](const std::string& key) { return key.ends_with("access.reorder_delay"); });
-}
-
 bool fails_by_chance(const scenario::GuestSettings& settings) {
   return settings.disk.errors > 0 || settings.dns.errors > 0 || settings.dns.loss > 0 ||
          std::ranges::any_of(settings.disks, [](const scenario::NamedDisk& disk) { return disk.settings.errors > 0; });
@@ -117,9 +110,6 @@ uint64_t hash_setting(Scenario rest) {
     std::ranges::transform(guest.processes, guest.processes.begin(), without_done);
     guest.gives_signs = guest.is_drawn_from = guest.reports_assertions = false;
   }
-  for (scenario::Card& card : rest.cards) {
-    card.fastest_access.reset();
-  }
   scenario::Network& network = rest.network;
   std::map<uint32_t, uint64_t> hashes;
   uint64_t specs = 0;
@@ -132,7 +122,7 @@ uint64_t hash_setting(Scenario rest) {
   const auto leave_out = [](auto&... parts) { ((parts = {}), ...); };
   leave_out(network.specs, network.directions, network.changes, network.cued_links, network.partitions,
             network.background, rest.picks, rest.watches, rest.signs, rest.cues, rest.changes, rest.corruptions,
-            rest.occurrences, rest.reseeds, rest.aims, rest.fault_seed, rest.duration);
+            rest.occurrences, rest.fault_seed, rest.duration);
   // No guest sees these, and the files are compared by their contents.
   leave_out(rest.warnings, rest.metrics, rest.checks, rest.is_of_study, rest.study_mark, rest.may_branch, rest.as_drawn,
             rest.bundle);
@@ -205,16 +195,10 @@ class Outliner {
         return hash_of(
             change.keys, change.values,
             fault_seed_if(fails_by_chance(change.values) || std::ranges::any_of(change.keys, draws_times_of_disk) ||
-                          changes_link_by_chance(change)));
+                          change.sets("access.reorder_delay") || strikes_by_chance(change.values.downlink)));
       }
       case Kind::kCorrupt:
         return hash_of(scenario_.corruptions[event.value]);
-      case Kind::kAim: {
-        const scenario::Aim& aim = scenario_.aims[event.value];
-        return hash_of(aim, meaning_of(guest, {.kind = aim.blow, .value = aim.value}));
-      }
-      case Kind::kReseed:
-        return scenario_.reseed_of(event).salt;
       case Kind::kRenew: {
         scenario::Renewal renewal = guest.renewals[event.value];
         std::erase_if(renewal.processes, [](const auto& each) { return each.role == scenario::Process::Role::kExec; });

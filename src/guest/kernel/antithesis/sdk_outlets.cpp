@@ -5,8 +5,6 @@
 #include "guest/kernel/files/calls/calls.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/volume.h"
-#include "guest/world.h"
-#include "scenario/conductor.h"
 
 extern "C" const uint8_t simclock_voidstar_start[], simclock_voidstar_end[];
 
@@ -34,13 +32,6 @@ void add_sdk_variables(const Kernel& kernel, std::vector<std::string>& environme
   environment.push_back(std::string(kLocalOutput) + scenario::kAssertionDevice);
   if (std::ranges::none_of(environment, [](const std::string& each) { return each.starts_with(kOutputFolder); })) {
     environment.push_back(std::string(kOutputFolder) + "/tmp");
-  }
-  if (const scenario::Process* conductor = scenario::conductor_of(guest::world().scenario())) {
-    for (const std::string& variable : conductor->environment) {
-      const std::string name = variable.substr(0, variable.find('=') + 1);
-      std::erase_if(environment, [&](const std::string& each) { return each.starts_with(name); });
-      environment.push_back(variable);
-    }
   }
 }
 

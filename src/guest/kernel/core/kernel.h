@@ -27,7 +27,6 @@ class Machine;
 
 namespace simclock::kernel {
 
-class Aims;
 class BufferMemory;
 class FileSystem;
 class FutexTable;
@@ -89,10 +88,6 @@ class Kernel {
   NetworkStack& network() { return *network_; }
   SystemV& system_v() { return *system_v_; }
 
-  // Null until the guest first watches for an `upon`.
-  Aims* aims() { return aims_; }
-  void set_aims(Aims& aims) { aims_ = &aims; }
-
   // These wait in the arena until the grant ends.
   void write_output(guest::OutputStream stream, ByteView text) { outbox_.add_output(now_, stream, text); }
   // Returns room for a packet of `size` bytes that joins the uplink's queue now. Fill it before the next call.
@@ -125,7 +120,6 @@ class Kernel {
   machine::Machine& machine_;
   Instant now_;
   Duration charges_{};
-  Aims* aims_ = nullptr;
   Clocks clocks_;
   TimerQueue timers_;
   Scheduler scheduler_;

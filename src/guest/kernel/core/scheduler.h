@@ -100,7 +100,6 @@ class Scheduler {
   };
 
   void set_up(size_t cores, const Turns& turns, Random random);
-  void stir(uint64_t salt) { random_.stir(salt); }
   void set_costs(const Costs& costs) { costs_ = costs; }
 
   [[nodiscard]] const Turns& turns() const { return turns_; }

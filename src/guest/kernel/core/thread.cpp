@@ -118,7 +118,7 @@ void Thread::sleep() {
 
 Sleep Thread::kind_of_sleep() const {
   if (step != Step::kCall) {
-    return step == Step::kSpun ? Sleep::kSpinning : step == Step::kStalled ? Sleep::kInterruptible : Sleep::kForDisk;
+    return step == Step::kSpun ? Sleep::kSpinning : Sleep::kForDisk;
   }
   if (call.source_due == kNever && on_signal_ != OnSignal::kIgnore) {
     return Sleep::kInterruptible;
@@ -149,9 +149,7 @@ char Thread::state_letter() const {
     return 'T';
   }
   const Sleep sleep = run_entry_.sleep;
-  return runnable() || sleep == Sleep::kSpinning || step == Step::kStalled ? 'R'
-         : sleep == Sleep::kInterruptible                                  ? 'S'
-                                                                           : 'D';
+  return runnable() || sleep == Sleep::kSpinning ? 'R' : sleep == Sleep::kInterruptible ? 'S' : 'D';
 }
 
 Duration Thread::time_in_run_queue() const {

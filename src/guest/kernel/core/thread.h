@@ -102,7 +102,6 @@ enum class Step : uint8_t {
   kClockRead,  // Guest code, starting with a clock read whose time has passed already.
   kSpun,       // Guest code, after a rest from a loop that changes nothing.
   kPagedIn,    // Guest code, after a wait for pages of a mapped file.
-  kStalled,    // Guest code, after a fault has held it where it was.
   kBegin,      // Its first moment, after clone.
   kLoad,       // The rest of an exec, in the new address space.
   kExit,
@@ -295,7 +294,6 @@ class Thread {
 
  public:
   Step step = Step::kRun;
-  bool nears_stall = false;  // Its burst counts towards one of `cpu.stalls`.
   CallState call;
   std::shared_ptr<const CallFilter> call_filter;  // See process/seccomp.h.
   CpuTime cpu_time;
@@ -303,7 +301,6 @@ class Thread {
   uint32_t calls = 0;
   uint32_t bursts_with_no_call = 0;  // In a row, that ran until their count was used up.
   machine::Work budget = 0;          // What is left of its burst.
-  uint64_t stopping_point = 0;       // If its last burst went on past that by single steps.
   machine::Sampler sampler;
   machine::Context context;
 

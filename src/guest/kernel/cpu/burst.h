@@ -10,7 +10,6 @@ namespace simclock::kernel {
 struct Burst {
   machine::Stop stop;
   Duration computed{};  // Since the last read that was answered, or the start. `cpu.speed` has been applied.
-  Duration stall{};     // The thread is then held for so long.
 };
 
 // Makes a read stop the thread if it would answer with `first` or later, unless it is one that is being repeated.

@@ -5,7 +5,6 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "base/inlining.h"
-#include "guest/kernel/aims/aims.h"
 #include "guest/kernel/core/call_prices.h"
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/files/calls/source_wait.h"
@@ -102,22 +101,6 @@ void Cpu::set_paused(bool paused) {
   resting_.set_paused(paused);
 }
 
-void Cpu::set_stalls(const scenario::ThreadStalls& stalls) {
-  if (auto* modelled = std::get_if<ModelledComputing>(&computing_)) {
-    modelled->set_stalls(stalls);
-  }
-}
-
-void Cpu::stir(uint64_t salt) {
-  kernel_.scheduler().stir(salt);
-  kernel_.machine().stir(salt);
-  if (auto* modelled = std::get_if<ModelledComputing>(&computing_)) {
-    modelled->stir(salt);
-  } else if (auto* measured = std::get_if<MeasuredComputing>(&computing_)) {
-    measured->stir(salt);
-  }
-}
-
 void Cpu::follow(uint32_t speed_thousandths) {
   if (speed_thousandths != speed_.thousandths()) {
     for (Thread* thread : settled_threads()) {
@@ -185,12 +168,6 @@ SIMCLOCK_INLINE_WHEN_LINKED machine::AddressSpace* Cpu::step(Instant limit) {
     case Step::kCall:
       attempt_call(thread);
       break;
-    case Step::kStalled:
-      if (!thread.deadline_passed()) {
-        thread.sleep();
-        break;
-      }
-      [[fallthrough]];
     case Step::kSpun:
     case Step::kPagedIn:
       if (!thread.sleep_while_held()) {
@@ -284,23 +261,6 @@ SIMCLOCK_INLINE_WHEN_LINKED void Cpu::run_guest_code(Thread& thread, Instant lim
   }
   if (!is_free() || burst.stop.kind != machine::Stop::Kind::kClockRead) {
     owe_kernel_work(thread, note_burst(thread, cost.total()));
-  }
-  if (burst.stall > 0ns) [[unlikely]] {
-    stall(thread, burst.stall);
-  }
-}
-
-// As if it had lost its core: a signal waits for the end, unless it kills.
-void Cpu::stall(Thread& thread, Duration length) {
-  if (thread.step == Step::kRun || thread.step == Step::kPagedIn) {
-    const Instant paged_in = thread.step == Step::kPagedIn ? thread.call.deadline : kStart;
-    thread.step = Step::kStalled;
-    thread.call.deadline = std::max(kernel_.now() + length, paged_in);
-    thread.call.deadline_base = TimeBase::kTrue;
-    // One that waits for the disk finds the new deadline when that wakes it.
-    if (thread.runnable()) {
-      thread.sleep();
-    }
   }
 }
 
@@ -418,15 +378,10 @@ void Cpu::attempt_call(Thread& thread) {
   kernel_.machine().serves_call = false;
   const Instant held_until = thread.call.held_until;
   const TimeBase holding_disk = thread.call.holding_disk;
-  Duration hold{};
   if (thread.step != Step::kCall) [[unlikely]] {
     thread.end_call();
   } else if (!result.blocked()) {
-    const auto number = static_cast<uint32_t>(registers.rax);
     thread.finish_call(result.value());
-    if (kernel_.aims() != nullptr && result.value() >= 0) [[unlikely]] {
-      hold = kernel_.aims()->note_call(thread, number);
-    }
   } else {
     thread.call.retried = true;
     if ((thread.signal_pending() || thread.call.was_stopped) && thread.on_signal() != OnSignal::kIgnore) [[unlikely]] {
@@ -439,9 +394,6 @@ void Cpu::attempt_call(Thread& thread) {
       memory && (!memory->borrowed.empty() || held_until != Instant::min())) [[unlikely]] {
     thread.call.holding_disk = holding_disk;  // The end of the call has cleared it.
     wait_for_borrowed_pages(thread, held_until);
-  }
-  if (hold > 0ns) [[unlikely]] {
-    stall(thread, hold);
   }
 }
 

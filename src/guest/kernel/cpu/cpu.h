@@ -34,10 +34,7 @@ class Cpu {
   // Takes on this `cpu.speed`, and the kernel's clocks as they now are.
   void follow(uint32_t speed_thousandths);
   void set_quota(uint32_t thousandths) { quota_.follow(thousandths); }
-  void set_stalls(const scenario::ThreadStalls& stalls);
   void set_paused(bool paused);
-  // For a reseed.
-  void stir(uint64_t salt);
 
   // Takes the step that the scheduler has next. Guest code may read its clock up to, but not at, `limit`.
   // If another address space needs the turn first, does nothing and returns it.
@@ -87,8 +84,6 @@ class Cpu {
   void owe_kernel_work(Thread& thread, Duration work);
   [[nodiscard]] bool must_compete_for_a_core() const;
   CpuTime on_spin(Thread& thread, uint64_t loop);
-
-  void stall(Thread& thread, Duration length);
 
   void attempt_call(Thread& thread);
   void interrupt_call(Thread& thread);

@@ -17,7 +17,6 @@ class MeasuredComputing {
 
   Burst run(Thread& thread);
   void set_speed(uint32_t thousandths) { speed_ = Speed(thousandths); }
-  void stir(uint64_t salt) { random_.stir(salt); }
 
  private:
   std::optional<machine::Stop> look_for_spin(Thread& thread);

@@ -13,7 +13,6 @@
 #include "guest/kernel/cpu/speed.h"
 #include "guest/kernel/stacks/stack_sampler.h"
 #include "guest/machine/observers/polling.h"
-#include "guest/machine/observers/sharing.h"
 #include "guest/machine/observers/spin_finder.h"
 #include "guest/world.h"
 
@@ -106,12 +105,8 @@ machine::MissPrices miss_prices(const scenario::Profile& profile) {
 ModelledComputing::ModelledComputing(Kernel& kernel)
     : kernel_(kernel),
       random_(guest::world().scenario().seed, "stretches " + kernel.spec().name),
-      stalls_(Random(guest::world().scenario().seed, "stalls " + kernel.spec().name)),
-      overruns_(guest::world().scenario().seed, "overruns " + kernel.spec().name),
       sampling_{miss_prices(kernel.profile()), machine::Slot::holding(reinterpret_cast<uint64_t>(&kernel)).vdso(),
-                kernel.chores} {
-  set_stalls(kernel.spec().cpu.stalls);
-}
+                kernel.chores} {}
 
 void ModelledComputing::set_speed(uint32_t thousandths) {
   ns_per_work_ = ns_per_work(kernel_, thousandths);
@@ -125,15 +120,9 @@ SIMCLOCK_INLINE_WHEN_LINKED Burst ModelledComputing::run(Thread& thread) {
   machine::Sampler& sampler = thread.sampler;
   uint32_t& in_a_row = thread.bursts_with_no_call;
   if (thread.step != Step::kClockRead) {
-    const uint64_t stopping_point = std::exchange(thread.stopping_point, 0);
-    sampler.begin_burst(sampling_, memory.layout.program_key,
-                        stopping_point != 0 ? stopping_point : thread.context.registers.rip, in_a_row > 0,
+    sampler.begin_burst(sampling_, memory.layout.program_key, thread.context.registers.rip, in_a_row > 0,
                         kernel_.now());
     thread.budget = std::max<Work>(sampler.price_within(work_in(allowance_for(thread))), 1);
-    thread.nears_stall = stalls_.is_near(kernel_.now());
-    if (thread.nears_stall) [[unlikely]] {
-      thread.budget = std::clamp<Work>(stalls_.work_left, 1, thread.budget);
-    }
   }
   clock.ns_per_work = ns_per_work_ * sampler.factor() / machine::kNoCorrection;
   aim_at_next_timer(thread, clock);
@@ -149,46 +138,13 @@ SIMCLOCK_INLINE_WHEN_LINKED Burst ModelledComputing::run(Thread& thread) {
                     : stacks != nullptr && sampler.observer() == nullptr
                         ? run_taking_stacks(thread)
                         : machine.run_metered(memory, thread.context, thread.budget, sampler.observer(), &sampler);
-  const bool is_in_loop = thread.context.last_stop == thread.context.registers.rip;
-  look_for_locks(thread, stop);
-  if (thread.nears_stall) [[unlikely]] {
-    stalls_.work_left -= budget_before - thread.budget;
-  }
-  Burst burst{stop};
-  if (stop.kind == Stop::Kind::kCounted && !looks && sampler.observer() == nullptr) {
-    run_past_stopping_point(thread, is_in_loop, burst);
-  }
   // After a rest it is looked at again at once. A clock read ends a row, since the same loop may go on with other data.
   if (stop.kind != Stop::Kind::kSpin) {
-    in_a_row = burst.stop.kind == Stop::Kind::kCounted && clock.now == clock_before ? in_a_row + 1 : 0;
+    in_a_row = stop.kind == Stop::Kind::kCounted && clock.now == clock_before ? in_a_row + 1 : 0;
   }
+  look_for_locks(thread, stop);
   sampler.note_work(budget_before - thread.budget, thread.context.pauses);
-  burst.computed = time_since_last_read(clock, budget_before - thread.budget);
-  return burst;
-}
-
-void ModelledComputing::run_past_stopping_point(Thread& thread, bool is_in_loop, Burst& burst) {
-  machine::Context& context = thread.context;
-  const uint64_t stopping_point = context.registers.rip;
-  const auto take = [&](uint32_t& steps) {
-    const auto pauses = context.pauses;
-    burst.stop = kernel_.machine().run_steps(*thread.process().memory, context, thread.budget, steps, thread.sampler);
-    context.pauses += pauses;
-    thread.stopping_point = burst.stop.kind == Stop::Kind::kCounted ? stopping_point : 0;
-  };
-  if (thread.nears_stall && stalls_.work_left <= 0) [[unlikely]] {
-    take(stalls_.steps_left);
-    for (; stalls_.steps_to_a_store > 0 && burst.stop.kind == Stop::Kind::kCounted &&
-           !machine::is_about_to_share(*thread.process().memory, context);
-         --stalls_.steps_to_a_store) {
-      take(stalls_.steps_left = 1);
-    }
-    burst.stall = burst.stop.kind == Stop::Kind::kCounted ? stalls_.take(kernel_.now()) : 0ns;
-  } else if (is_in_loop && may_contend_for_a_lock(thread) && --until_overrun_ == 0) {
-    until_overrun_ = 1 + overruns_.below(2 * kBurstsForAnOverrun);
-    uint32_t steps = 1 + overruns_.below(kLongestOverrun);
-    take(steps);
-  }
+  return {stop, time_since_last_read(clock, budget_before - thread.budget)};
 }
 
 void ModelledComputing::look_for_locks(Thread& thread, const Stop& stop) {

@@ -6,7 +6,6 @@
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/cpu/brief_bursts.h"
 #include "guest/kernel/cpu/burst.h"
-#include "guest/kernel/cpu/thread_stalls.h"
 #include "guest/machine/pricing/guest_sampling.h"
 
 namespace simclock::kernel {
@@ -27,21 +26,11 @@ class ModelledComputing {
   static constexpr Duration kSharedBurst = 2us;
   // The same for a spell after a thread has found a lock taken. Most holds would lie within a usual one, unseen.
   static constexpr Duration kBriefBurst = 40ns;
-  // Beside such a thread, one in about so many of the bursts that end where the last did goes on for a few
-  // instructions. Otherwise `n = n + 1` would never lose an update. Outside loops, translating those instructions costs
-  // too much. See journal/decisions/search/stopping-threads.md.
-  static constexpr uint32_t kBurstsForAnOverrun = 64, kLongestOverrun = 16;
 
   explicit ModelledComputing(Kernel& kernel);
 
   Burst run(Thread& thread);
   void set_speed(uint32_t thousandths);
-  void stir(uint64_t salt) {
-    random_.stir(salt);
-    overruns_.stir(salt);
-    stalls_.stir(salt);
-  }
-  void set_stalls(const scenario::ThreadStalls& settings) { stalls_.follow(settings, kernel_.now()); }
 
   StackSampler* stacks = nullptr;
 
@@ -49,7 +38,6 @@ class ModelledComputing {
   [[nodiscard]] machine::Work work_in(Duration span) const;
   void aim_at_next_timer(Thread& thread, machine::ClockPage& clock) const;
   void look_for_locks(Thread& thread, const machine::Stop& stop);
-  void run_past_stopping_point(Thread& thread, bool is_in_loop, Burst& burst);
   Duration allowance_for(Thread& thread);
   [[nodiscard]] bool is_time_to_look(const Thread& thread) const;
   machine::Stop run_looking_for_spin(Thread& thread);
@@ -62,9 +50,6 @@ class ModelledComputing {
   int32_t brief_across_processes_ = 0;  // Those left, since a lock in shared memory was found taken.
   bool has_found_lock_ = false;         // In any part of this burst.
   Random random_;
-  uint32_t until_overrun_ = kBurstsForAnOverrun;
-  ThreadStalls stalls_;
-  Random overruns_;
   machine::GuestSampling sampling_;
 };
 

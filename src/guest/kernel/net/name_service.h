@@ -18,7 +18,6 @@ class NameService final : private Timer {
   explicit NameService(Kernel& kernel);
 
   NameServer::State& state() { return server_.state; }
-  void stir(uint64_t salt) { server_.stir(salt); }
   void serve(const Flow& flow, ByteView datagram);
   // After each segment. The caller settles the endpoint.
   void serve(const EndpointPtr& endpoint);

@@ -56,9 +56,8 @@ void NetworkStack::receive(ByteView packet, uint8_t device) {
     return;
   }
   std::optional<IpPacket> parsed = parse_ip_packet(packet);
-  NetworkCard& card = parts_->ip.card_for(parsed ? parsed->header.destination : kAnyAddress);
   if (!parsed || !parts_->ip.is_local(parsed->header.source)) {
-    card.received.count(packet.size());
+    parts_->ip.received.count(packet.size());
   }
   if (!parsed || (parts_->meets_damage &&
                   checksum_finish(checksum_add(packet.first(kIpHeaderBytes + parsed->options.size()), 0)) != 0)) {
@@ -69,7 +68,7 @@ void NetworkStack::receive(ByteView packet, uint8_t device) {
     ++parts_->ip.counters.wrong_addresses;
     return;
   }
-  parsed->header.device = device == 0 && card.number() > 0 ? card.index() : device;
+  parsed->header.device = device;
   Bytes options;
   if (!parsed->options.empty()) [[unlikely]] {
     parsed->options = options = record_arrival(parsed->options, parsed->header.destination, parts_->kernel.realtime());
@@ -121,7 +120,7 @@ void NetworkStack::dispatch(const IpPacket& packet) {
 
 void NetworkStack::set_powered(bool powered) {
   if (powered && !ip().powered()) {
-    ip().looped = {};
+    ip().looped = ip().received = ip().sent = {};
     ip().counters = {.earlier_tcp_retransmits = tcp_retransmits(), .earlier_tcp_timeouts = tcp_timeouts()};
     icmp().received = icmp().sent = {};
   }

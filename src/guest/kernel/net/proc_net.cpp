@@ -123,24 +123,16 @@ std::string proc_net_dev(const Subject& about) {
                    in.packets, out.bytes, out.packets);
   };
   add("lo", ip.looped, ip.looped);
-  for (size_t card = 0; card < ip.card_count(); ++card) {
-    add(ip.card(card).interface().name.data(), ip.card(card).received, ip.card(card).sent);
-  }
+  add("eth0", ip.received, ip.sent);
   return text;
 }
 
 std::string proc_net_route(const Subject& about) {
-  const IpLayer& ip = about.kernel.network().ip();
-  const auto route = [](std::string_view name, Ipv4Address network, uint32_t mask) {
-    return format("%s\t%08X\t00000000\t0001\t0\t0\t0\t%08X\t0\t0\t0\n", name.data(), htonl(network.value), htonl(mask));
+  const auto route = [](Ipv4Address network, uint32_t mask) {
+    return format("eth0\t%08X\t00000000\t0001\t0\t0\t0\t%08X\t0\t0\t0\n", htonl(network.value), htonl(mask));
   };
-  std::string text = "Iface\tDestination\tGateway \tFlags\tRefCnt\tUse\tMetric\tMask\t\tMTU\tWindow\tIRTT\n" +
-                     route("eth0", kAnyAddress, 0);
-  for (size_t card = 0; card < ip.card_count(); ++card) {
-    const Interface interface = ip.card(card).interface();
-    text += route(interface.name, interface.network(), interface.netmask());
-  }
-  return text;
+  return "Iface\tDestination\tGateway \tFlags\tRefCnt\tUse\tMetric\tMask\t\tMTU\tWindow\tIRTT\n" +
+         route(kAnyAddress, 0) + route(network_of(about.kernel.network().ip().address()), kNetmask);
 }
 
 std::string proc_net_snmp(const Subject& about) {
@@ -150,32 +142,32 @@ std::string proc_net_snmp(const Subject& about) {
     return socket.state == TCP_ESTABLISHED || socket.state == TCP_CLOSE_WAIT;
   });
   const ProtocolCounters& counted = ip.counters;
-  const uint64_t received = ip.of_all_cards(&NetworkCard::received).packets + ip.looped.packets;
+  const uint64_t received = ip.received.packets + ip.looped.packets;
   const uint64_t refused = counted.wrong_headers + counted.wrong_addresses + counted.unknown_protocols;
   const uint64_t retransmits = network.tcp_retransmits() - counted.earlier_tcp_retransmits;
   const Reassembler::Figures fragments = network.reassembler().figures(about.kernel.own_now());
   constexpr std::string_view kUdpNames =
       "InDatagrams NoPorts InErrors OutDatagrams RcvbufErrors SndbufErrors InCsumErrors IgnoredMulti MemErrors";
-  return counter_lines("Ip",
-                       "Forwarding DefaultTTL InReceives InHdrErrors InAddrErrors ForwDatagrams InUnknownProtos "
-                       "InDiscards InDelivers OutRequests OutDiscards OutNoRoutes ReasmTimeout ReasmReqds ReasmOKs "
-                       "ReasmFails FragOKs FragFails FragCreates",
-                       {{"Forwarding", 2},
-                        {"DefaultTTL", kDefaultTtl},
-                        {"InReceives", received},
-                        {"InHdrErrors", counted.wrong_headers},
-                        {"InAddrErrors", counted.wrong_addresses},
-                        {"InUnknownProtos", counted.unknown_protocols},
-                        {"OutNoRoutes", counted.no_routes},
-                        {"ReasmTimeout", fragments.timeouts},
-                        {"ReasmFails", fragments.failures},
-                        {"InDelivers", received - refused - counted.fragments_received + counted.datagrams_joined},
-                        {"ReasmReqds", counted.fragments_received},
-                        {"ReasmOKs", counted.datagrams_joined},
-                        {"FragOKs", counted.datagrams_cut},
-                        {"FragCreates", counted.fragments_sent},
-                        {"OutRequests", ip.of_all_cards(&NetworkCard::sent).packets + ip.looped.packets -
-                                            counted.fragments_sent + counted.datagrams_cut}}) +
+  return counter_lines(
+             "Ip",
+             "Forwarding DefaultTTL InReceives InHdrErrors InAddrErrors ForwDatagrams InUnknownProtos "
+             "InDiscards InDelivers OutRequests OutDiscards OutNoRoutes ReasmTimeout ReasmReqds ReasmOKs "
+             "ReasmFails FragOKs FragFails FragCreates",
+             {{"Forwarding", 2},
+              {"DefaultTTL", kDefaultTtl},
+              {"InReceives", received},
+              {"InHdrErrors", counted.wrong_headers},
+              {"InAddrErrors", counted.wrong_addresses},
+              {"InUnknownProtos", counted.unknown_protocols},
+              {"OutNoRoutes", counted.no_routes},
+              {"ReasmTimeout", fragments.timeouts},
+              {"ReasmFails", fragments.failures},
+              {"InDelivers", received - refused - counted.fragments_received + counted.datagrams_joined},
+              {"ReasmReqds", counted.fragments_received},
+              {"ReasmOKs", counted.datagrams_joined},
+              {"FragOKs", counted.datagrams_cut},
+              {"FragCreates", counted.fragments_sent},
+              {"OutRequests", ip.sent.packets + ip.looped.packets - counted.fragments_sent + counted.datagrams_cut}}) +
          counter_lines("Icmp",
                        "InMsgs InErrors InCsumErrors InDestUnreachs InTimeExcds InParmProbs InSrcQuenchs InRedirects "
                        "InEchos InEchoReps InTimestamps InTimestampReps InAddrMasks InAddrMaskReps OutMsgs OutErrors "
@@ -223,8 +215,7 @@ std::string proc_net_netstat(const Subject& about) {
                         {"ListenDrops", ip.counters.tcp_listen_overflows},
                         {"TCPTimeouts", network.tcp_timeouts() - ip.counters.earlier_tcp_timeouts}}) +
          counter_lines("IpExt", "InNoRoutes InTruncatedPkts InOctets OutOctets",
-                       {{"InOctets", ip_bytes(ip.of_all_cards(&NetworkCard::received))},
-                        {"OutOctets", ip_bytes(ip.of_all_cards(&NetworkCard::sent))}});
+                       {{"InOctets", ip_bytes(ip.received)}, {"OutOctets", ip_bytes(ip.sent)}});
 }
 
 std::string proc_net_sockstat(const Subject& about) {

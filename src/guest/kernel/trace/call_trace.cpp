@@ -12,6 +12,15 @@
 namespace simclock::kernel {
 namespace {
 
+struct NamedCall {
+  uint64_t number;
+  std::string_view name;
+};
+
+constexpr NamedCall kNamedCalls[] = {
+#include "syscall_names.inc"
+};
+
 constexpr size_t kShownBytes = 48;
 constexpr size_t kShownStrings = 8;
 constexpr size_t kShownStringBytes = 4096;
@@ -111,6 +120,11 @@ std::string show_result(int64_t value) {
 }
 
 }  // namespace
+
+std::string syscall_name(uint64_t number) {
+  const auto* found = std::ranges::find(kNamedCalls, number, &NamedCall::number);
+  return found != std::end(kNamedCalls) ? std::string(found->name) : "syscall_" + std::to_string(number);
+}
 
 void trace_line(Thread& thread, std::string_view text) {
   const std::string line = '[' + std::to_string(thread.tid()) + "] " + std::string(text) + '\n';

@@ -5,10 +5,12 @@
 #include <string>
 #include <string_view>
 
-#include "base/syscall_names.h"
 #include "guest/kernel/core/syscall.h"
 
 namespace simclock::kernel {
+
+// "read", or "syscall_999".
+std::string syscall_name(uint64_t number);
 
 // Writes one line about the thread.
 void trace_line(Thread& thread, std::string_view text);

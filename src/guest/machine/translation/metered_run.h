@@ -29,9 +29,6 @@ class MeteredRun {
 
   // It may be called again, for the same budget.
   End resume();
-  // Before that. It then runs one instruction at a time and counts them off, whatever the budget. It ends as
-  // kBudgetUsed after the last, or before anything that may read the clock, so that no grant has a say in where.
-  void take_only(uint32_t& steps) { steps_ = &steps; }
   [[nodiscard]] const CaughtSignal& fault() const { return fault_; }
   // The one at `rip`.
   [[nodiscard]] const Decoded& telltale() const { return *telltale_; }
@@ -74,8 +71,6 @@ class MeteredRun {
   // As for BlockLog::show.
   void read_log(uint64_t last);
   Next enter(const TranslatedBlock& block);
-  [[nodiscard]] bool goes_by_steps() const { return stepping_ || steps_ != nullptr; }
-  Next trap_after_step();
   Next end_step();
   Next fail_to_fetch();
   Next fail(const CaughtSignal& fault);
@@ -97,7 +92,6 @@ class MeteredRun {
   Sampler* sampler_;
   Work price_of_serving_;
   Translations* translations_;
-  uint32_t* steps_ = nullptr;
   bool stepping_ = false;       // The guest's trap flag is set, but not the CPU's.
   std::optional<Piece> piece_;  // While one is being run.
   End end_ = End::kSyscall;

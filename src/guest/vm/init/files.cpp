@@ -126,7 +126,6 @@ void mount_kernel_folders() {
   mount_on("root/proc", "proc", "proc");
   mount_on("root/sys", "sysfs", "sys");
   mount_on("root/dev", "devtmpfs", "dev");
-  check_call(chmod("root/dev/fuse", 0666), "open /dev/fuse to all");  // As udev does.
   mount_on("root/dev/shm", "tmpfs", "shm");
   mount_on("root/dev/pts", "devpts", "pts");
   fs::create_symlink("/proc/self/fd", "root/dev/fd");

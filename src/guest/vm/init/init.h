@@ -26,7 +26,7 @@ void set_up_files(const BootPlan& plan);
 // For a container that starts again.
 void renew_mounts(const FileDescriptor& staging, const scenario::Guest& guest);
 void renew_etc(const FileDescriptor& staging, const scenario::Guest& guest);
-void set_up_network(const BootPlan& plan);
+void set_up_network(const scenario::Guest& guest);
 // Asks the worker for the next `corrupt` event, and carries it out.
 void corrupt_files(const std::string& guest);
 // Returns when the run is over, with every program gone.

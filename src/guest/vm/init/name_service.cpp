@@ -53,8 +53,6 @@ void NameService::obey(const Order& order) {
     case Order::Kind::kNamesLoss:
       settings.loss = order.subject / Order::kCertain;
       return;
-    case Order::Kind::kReseed:
-      return server_.stir(order.subject);
     default:
       server_.state.note_move(book_, {order.subject});
   }

@@ -39,15 +39,16 @@ std::map<std::string, std::string> default_sysctls(const scenario::Guest& guest)
           {"net.ipv4.tcp_max_syn_backlog", "4096"},
           {"net.ipv4.tcp_rmem", "4096 131072 6291456"},
           {"net.ipv4.tcp_wmem", "4096 16384 4194304"},
+          {"net.ipv6.conf.eth0.disable_ipv6", "1"},
           // It holds back 4 MiB just as memory runs out, so that one death is not enough. It serves only huge pages.
           {"vm.watermark_boost_factor", "0"}};
 }
 
-void bring_up(std::string_view name, Ipv4Address address, uint32_t netmask = kernel::kNetmask) {
+void bring_up(std::string_view name, Ipv4Address address) {
   const FileDescriptor socket(check_call(::socket(AF_INET, SOCK_DGRAM, 0), "open a socket"));
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
-  for (const auto& [setting, value] : {std::pair{SIOCSIFADDR, address.value}, {SIOCSIFNETMASK, netmask}}) {
+  for (const auto& [setting, value] : {std::pair{SIOCSIFADDR, address.value}, {SIOCSIFNETMASK, kernel::kNetmask}}) {
     const sockaddr_in given{.sin_family = AF_INET, .sin_addr = {htonl(value)}};
     std::memcpy(&request.ifr_addr, &given, sizeof given);
     check_call(ioctl(socket.get(), setting, &request), "set an address");
@@ -101,26 +102,18 @@ void add_default_route(std::string device) {
 
 }  // namespace
 
-void set_up_network(const BootPlan& plan) {
-  const scenario::Guest& guest = plan.guest;
-  const auto name_of_card = [](size_t number) { return "eth" + std::to_string(number); };
-  for (size_t number = 0; number <= plan.cards.size(); ++number) {
-    set_sysctl("net.ipv6.conf." + name_of_card(number) + ".disable_ipv6", "1");
-  }
+void set_up_network(const scenario::Guest& guest) {
   for (const auto& settings : {default_sysctls(guest), guest.sysctl}) {
     for (const auto& [name, value] : settings) {
       set_sysctl(name, value);
     }
   }
   bring_up("lo", {INADDR_LOOPBACK});
-  for (size_t number = 0; number <= plan.cards.size() && !guest.sysctl.contains("net.core.default_qdisc"); ++number) {
-    let_flows_take_turns(name_of_card(number).c_str());
+  if (!guest.sysctl.contains("net.core.default_qdisc")) {
+    let_flows_take_turns("eth0");
   }
   bring_up("eth0", guest.address);
   add_default_route("eth0");
-  for (size_t number = 1; const auto& [address, netmask] : plan.cards) {
-    bring_up(name_of_card(number++), address, netmask);
-  }
 }
 
 }  // namespace simclock::vm

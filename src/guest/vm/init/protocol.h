@@ -41,22 +41,15 @@ struct KeptSectors {
 
 enum class BootPurpose : uint8_t { kRun, kExport, kWriteKeptSectors };
 
-struct FurtherCard {
-  Ipv4Address address;
-  uint32_t netmask = 0;
-  SIMCLOCK_FIELDS(address, netmask)
-};
-
 struct BootPlan {
   scenario::Guest guest;
   std::vector<uint8_t> are_disks_blank;  // By number.
   BootPurpose purpose = BootPurpose::kRun;
   std::optional<ServedNames> names;  // If init is to serve them.
   bool has_control_group = false;
-  std::vector<FurtherCard> cards;
 
   [[nodiscard]] bool is_disk_blank(size_t number = 0) const { return are_disks_blank[number] != 0; }
-  SIMCLOCK_FIELDS(guest, are_disks_blank, purpose, names, has_control_group, cards)
+  SIMCLOCK_FIELDS(guest, are_disks_blank, purpose, names, has_control_group)
 };
 
 // The value of SIMCLOCK_ORDER_SIGNAL is one of these, negated, or else a step of CLOCK_REALTIME.
@@ -69,7 +62,6 @@ struct Order {
     kKillAll,
     kCorrupt,
     kQuota,
-    kReseed,
     kNamesLatency,
     kNamesErrors,
     kNamesLoss,
@@ -77,8 +69,7 @@ struct Order {
   };
   static constexpr double kCertain = 1e9;
 
-  uint32_t subject =
-      0;  // A process; or thousandths of a core, microseconds, a share of kCertain, a salt or an address.
+  uint32_t subject = 0;  // A process; or thousandths of a core, microseconds, a share of kCertain, or an address.
   uint16_t signal = 0;
   Kind kind = Kind::kStart;
   uint8_t zero = 0;

@@ -1,9 +1,7 @@
 // Starts and signals the scenario's processes as the worker orders, and tells it what becomes of them.
 #include <fcntl.h>
 #include <grp.h>
-#include <linux/random.h>
 #include <sched.h>
-#include <sys/ioctl.h>
 #include <sys/mount.h>
 #include <sys/msg.h>
 #include <sys/prctl.h>
@@ -184,23 +182,11 @@ class Supervisor {
         return corrupt_files(guest_.name);
       case Order::Kind::kQuota:
         return group_.value().set_quota(order.subject);
-      case Order::Kind::kReseed:
-        return reseed(order);
       case Order::Kind::kKillAll:
         kill(-1, SIGKILL);
         return;
       default:
         names_.value().obey(order);
-    }
-  }
-
-  // What is written goes into the kernel's pool, and its generator must then be told to take a new key from that.
-  void reseed(const Order& order) {
-    const auto pool = FileDescriptor::open("/dev/urandom", O_WRONLY);
-    check_call(write(pool.get(), &order, sizeof order), "stir the pool of random numbers");
-    check_call(ioctl(pool.get(), RNDRESEEDCRNG), "reseed the random numbers");
-    if (names_) {
-      names_->obey(order);
     }
   }
 

@@ -53,11 +53,8 @@ const std::vector<QuickestPackets::Entry>& QuickestPackets::finish() {
 void check_least_latency(const SavedRun& run, const ShortestPaths& paths, const std::vector<QuickestPackets*>& quickest,
                          Findings& findings) {
   const auto& guests = run.scenario.guests;
-  const scenario::Cards cards(run.scenario);
-  std::vector<uint32_t> routers(cards.count());
-  for (scenario::CardId card = 0; card < routers.size(); ++card) {
-    routers[card] = cards.router_of(card);
-  }
+  std::vector<uint32_t> routers;
+  std::ranges::transform(guests, std::back_inserter(routers), &scenario::Guest::router);
   std::vector<GuestId> in_order(guests.size());
   std::iota(in_order.begin(), in_order.end(), 0);
   std::ranges::sort(in_order, {}, [&](GuestId guest) { return paths.turn_of(routers[guest]); });
@@ -67,12 +64,12 @@ void check_least_latency(const SavedRun& run, const ShortestPaths& paths, const 
     ShortestPaths::Searches& searches = all_searches.local();
     for (const auto& packet : quickest[destination]->finish()) {
       const int64_t least =
-          paths.distance(routers[packet.destination], routers[packet.source], searches).value_or(kForever.count());
+          paths.distance(routers[destination], routers[packet.source], searches).value_or(kForever.count());
       if (packet.between_routers.count() < least) {
         findings.fail(Check::kNotEarly,
                       fmt::format("the packet that {} sent to {} at {} s arrived {} ns sooner than any path allows",
-                                  cards.name_of(packet.source), cards.name_of(packet.destination),
-                                  seconds_text(packet.sent), least - packet.between_routers.count()));
+                                  run.name_of(packet.source), run.name_of(destination), seconds_text(packet.sent),
+                                  least - packet.between_routers.count()));
       }
     }
   });

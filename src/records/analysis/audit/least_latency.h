@@ -8,16 +8,14 @@
 #include "records/analysis/audit/findings.h"
 #include "records/analysis/audit/shortest_paths.h"
 #include "records/analysis/saved_run.h"
-#include "scenario/cards.h"
 
 namespace simclock::records {
 
-// For one destination: the quickest packet from each card.
+// For one destination: the quickest packet from each source.
 class QuickestPackets {
  public:
   struct Entry {
-    scenario::CardId source = 0;
-    scenario::CardId destination = 0;
+    GuestId source = 0;
     Duration between_routers = kForever;  // Its latency, less both access links' share.
     Instant sent;
   };
@@ -30,7 +28,7 @@ class QuickestPackets {
 
   void note(uint32_t flow, const Entry& packet) {
     if (flow >= by_flow_.size()) {
-      by_flow_.resize(flow + 1, {packet.source, packet.destination});
+      by_flow_.resize(flow + 1, {.source = packet.source});
     }
     Entry& entry = by_flow_[flow];
     if (entry.source != packet.source) [[unlikely]] {

@@ -41,10 +41,9 @@ StreamAudit::StreamAudit(const SavedRun& run, const events::Decisions& decisions
       decisions_(decisions),
       guests_(guests),
       findings_(findings) {
-  const scenario::Cards cards(run.scenario);
-  for (scenario::CardId card = 0; card < cards.count(); ++card) {
-    const scenario::LinkSpec up = cards.fastest_access(card).value_or(cards.uplink(card));
-    const scenario::LinkSpec down = cards.fastest_access(card).value_or(cards.downlink(card));
+  for (const auto& guest : run.scenario.guests) {
+    const scenario::LinkSpec up = guest.fastest_access.value_or(guest.uplink());
+    const scenario::LinkSpec down = guest.fastest_access.value_or(guest.access);
     uplinks_.push_back({up.bandwidth, up.latency});
     downlinks_.push_back({down.bandwidth, down.latency});
   }
@@ -112,14 +111,9 @@ void StreamAudit::check_delivery(GuestId destination, const TracedPacket& packet
   }
   guest.last_arrival = packet.arrival;
   guest.last_delivery = packet.delivered;
-  const scenario::Cards cards(run_.scenario);
-  const auto from = cards.for_address(packet.source, packet.destination_address);
-  const auto to = cards.for_address(destination, packet.destination_address);
-  if (!from || !to) [[unlikely]] {
-    return fail(Check::kFates, destination, packet, "crossed a subnet that they are not both on");
-  }
-  const Duration on_access_links = uplinks_[*from].crossing(packet.size) + downlinks_[*to].crossing(packet.size);
-  guest.quickest.note(packet.flow, {*from, *to, packet.arrival - packet.sent - on_access_links, packet.sent});
+  const Duration on_access_links =
+      uplinks_[packet.source].crossing(packet.size) + downlinks_[destination].crossing(packet.size);
+  guest.quickest.note(packet.flow, {packet.source, packet.arrival - packet.sent - on_access_links, packet.sent});
 }
 
 void StreamAudit::output(GuestId guest, int64_t interval, const Output& output) {

@@ -85,7 +85,7 @@ class StreamAudit final : public RecordVisitor {
   const events::Decisions& decisions_;
   std::vector<GuestAudit>& guests_;
   Findings& findings_;
-  std::vector<Access> uplinks_;  // By card.
+  std::vector<Access> uplinks_;
   std::vector<Access> downlinks_;
 };
 

@@ -114,8 +114,8 @@ Instant Disk::hold_current_thread(Instant until) const {
   return until;
 }
 
-void Disk::change(const scenario::Disk& settings, uint64_t salt) {
-  devices::Retiming retiming = queue_.change(kernel_.now(), settings, salt);
+void Disk::change(const scenario::Disk& settings) {
+  devices::Retiming retiming = queue_.change(kernel_.now(), settings);
   if (!retiming.moves_any()) {
     return;
   }

@@ -34,8 +34,8 @@ class Disk final : private Timer {
   // For its streams of chance.
   [[nodiscard]] std::string label() const;
   [[nodiscard]] const scenario::Disk& settings() const { return queue_.settings(); }
-  // Every wait for the disk then ends as its new speed has it. `salt` is as for DiskQueue::change.
-  void change(const scenario::Disk& settings, uint64_t salt = 0);
+  // Every wait for the disk then ends as its new speed has it.
+  void change(const scenario::Disk& settings);
 
   // Submits the next part. Call it again at the instant that it gives; once that is not ahead, the work is done.
   // Long work goes in parts so that others get their turns.

@@ -150,7 +150,7 @@ constexpr TableEntry kTable[] = {
     {"sys/net/ipv4/tcp_wmem", "4096\t16384\t4194304\n"},
     {"sys/net/ipv6/bindv6only", "0\n"},
     {"sys/net/ipv6/conf/all/disable_ipv6", "0\n"},
-    {"sys/net/ipv6/conf/eth+/disable_ipv6", "1\n"},
+    {"sys/net/ipv6/conf/eth0/disable_ipv6", "1\n"},
     {"sys/net/ipv6/conf/lo/disable_ipv6", "0\n"},
     {"sys/vm/max_map_count", most_mappings},
     {"sys/vm/mmap_min_addr", "65536\n"},

@@ -8,8 +8,6 @@
 #include "guest/kernel/files/system/storage_text.h"
 #include "guest/kernel/files/tree/special_nodes.h"
 #include "guest/kernel/files/tree/volume.h"
-#include "guest/kernel/net/ip/ip_layer.h"
-#include "guest/kernel/net/network_stack.h"
 
 namespace simclock::kernel {
 namespace {
@@ -22,7 +20,7 @@ Result<Subject> find_subject(Kernel& kernel, SubjectId id, const Process& asker)
   if (process == nullptr || (id.tid != 0 && id.tid != process->pid && thread == nullptr)) {
     return Errno{ESRCH};
   }
-  return Subject{kernel, *process, thread, id.core, id.disk, id.card};
+  return Subject{kernel, *process, thread, id.core, id.disk};
 }
 
 std::string text_of(const TableEntry& entry, const Subject& subject) {
@@ -90,24 +88,19 @@ struct Child {
   Kind kind;
 
   [[nodiscard]] bool is_for_each_core() const { return name.ends_with('#'); }
-  [[nodiscard]] bool is_for_each_card() const { return name.ends_with('+'); }
-  [[nodiscard]] bool is_numbered() const { return is_for_each_core() || is_for_each_card(); }
   [[nodiscard]] bool is_for_each_disk() const { return name == "@" || name == "%"; }
   [[nodiscard]] uint32_t copies(Kernel& kernel) const {
-    return is_for_each_core()   ? kernel.scheduler().cores().size()
-           : is_for_each_disk() ? kernel.spec().disk_count()
-           : is_for_each_card() ? kernel.network().ip().card_count()
-                                : 1;
+    return is_for_each_core() ? kernel.scheduler().cores().size() : is_for_each_disk() ? kernel.spec().disk_count() : 1;
   }
   [[nodiscard]] std::string name_of_copy(Volume& volume, uint32_t copy) const {
     if (is_for_each_disk()) {
       return name == "@" ? volume.drive(copy).device_name() : device_number_text(copy);
     }
-    return is_numbered() ? std::string(name.substr(0, name.size() - 1)) + std::to_string(copy) : std::string(name);
+    return is_for_each_core() ? std::string(name.substr(0, name.size() - 1)) + std::to_string(copy) : std::string(name);
   }
   // Which of them has that name.
   [[nodiscard]] std::optional<uint32_t> copy_named(Volume& volume, std::string_view wanted) const {
-    if (!is_numbered() && !is_for_each_disk()) {
+    if (!is_for_each_core() && !is_for_each_disk()) {
       return name == wanted ? std::optional(0) : std::nullopt;
     }
     for (uint32_t copy = 0; copy < copies(volume.kernel()); ++copy) {
@@ -160,7 +153,6 @@ Result<std::shared_ptr<Node>> TableDirectory::find(const Process& asker, std::st
     SubjectId id = subject_;
     about.core = id.core = child->is_for_each_core() ? *copy : id.core;
     about.disk = id.disk = child->is_for_each_disk() ? *copy : id.disk;
-    about.card = id.card = child->is_for_each_card() ? *copy : id.card;
     const uint32_t mode = mode_of(child->kind);
     if (child->kind == Kind::kFolder) {
       return make_child<TableDirectory>(name, mode, table_, id, prefix_ + std::string(child->name) + "/");

@@ -21,7 +21,6 @@ struct Subject {
   Thread* thread;     // Set under /proc/PID/task.
   uint32_t core = 0;  // Set under a folder that there is one of for each core.
   uint32_t disk = 0;  // Likewise.
-  uint32_t card = 0;
 };
 
 struct TableEntry {
@@ -42,8 +41,8 @@ struct TableEntry {
   constexpr TableEntry(std::string_view entry_path, FindNode finder, const char* entry_text)
       : path(entry_path), text(entry_text), find_destination(finder), kind(Kind::kLink) {}
 
-  // With the folders that lead to it. A # at the end of one's name is each core's number, and a + each card's. The name
-  // @ is each disk's name, and % is each disk's device number.
+  // With the folders that lead to it. A # at the end of one's name is each core's number. The name @ is each disk's
+  // name, and % is each disk's device number.
   std::string_view path;
   const char* text = nullptr;
   Generate generate = nullptr;
@@ -59,7 +58,6 @@ struct SubjectId {
   int tid = 0;
   uint32_t core = 0;
   uint32_t disk = 0;
-  uint32_t card = 0;
 };
 
 class TableDirectory : public Directory {

@@ -165,7 +165,7 @@ void Drive::lose_unsynced_changes() {
   write_back_.lose_power();
   std::optional<guest::Tear> tear;
   if (disk_.settings().crash == scenario::Disk::Crash::kTorn) {
-    tear.emplace(guest::world().scenario(), disk_.label(), kernel_.now());
+    tear.emplace(guest::world().scenario().fault_seed, disk_.label(), kernel_.now());
   }
   // A commit that is under way is kept or lost whole, as if it were one sector.
   if (tear && tear->keeps(0) && !journal_.has_committed(journal().ended().transaction)) {

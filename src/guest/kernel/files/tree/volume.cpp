@@ -83,9 +83,6 @@ void Volume::foresee_power_losses() {
   for (const scenario::GuestEvent& event : kernel_.spec().events) {
     if (event.kind == scenario::GuestEvent::Kind::kKill) {
       last_power_loss_ = std::max(last_power_loss_, event.at);
-    } else if (event.kind == scenario::GuestEvent::Kind::kAim &&
-               guest::world().scenario().aims[event.value].blow == scenario::GuestEvent::Kind::kKill) {
-      last_power_loss_ = kNever;
     }
   }
 }

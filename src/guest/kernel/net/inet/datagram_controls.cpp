@@ -42,8 +42,7 @@ void add_packet_controls(const InetSocket& socket, const IpHeader& header, ByteV
                          ControlWriter& controls) {
   const OptionStore& options = socket.options();
   const bool is_ipv6 = header.destination == kIpv6Loopback;
-  const int interface =
-      socket.ip().is_group(header.destination) ? socket.ip().interface_to(header.source) : header.interface();
+  const int interface = socket.ip().is_group(header.destination) ? interface_for(header.source) : header.interface();
   if (options.has(option::kPacketInfo6)) {
     controls.add(SOL_IPV6, IPV6_PKTINFO,
                  bytes_of(in6_pktinfo{to_ipv6(header.destination), static_cast<uint32_t>(interface)}));

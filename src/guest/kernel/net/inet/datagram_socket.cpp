@@ -8,13 +8,7 @@
 
 namespace simclock::kernel {
 
-size_t DatagramSocket::unsent_cost() const {
-  size_t cost = 0;
-  for (size_t card = 0; card < ip().card_count(); ++card) {
-    cost += unsent_[card].cost_at(kernel_.now(), ip().card(card).uplink);
-  }
-  return cost;
-}
+size_t DatagramSocket::unsent_cost() const { return unsent_.cost_at(kernel_.now(), ip().uplink()); }
 
 bool DatagramSocket::enqueue(std::list<Received>& queue, Received received) {
   const size_t cost = buffer_cost(received.payload.size());
@@ -160,7 +154,7 @@ Result<DatagramSocket::Draft> DatagramSocket::begin_draft(const Outgoing& messag
   const Ipv4Address source = controls.source.value_or(flow_.local.host);
   const int chosen = controls.interface != 0 ? controls.interface : device();
   // Here 0.0.0.0 means the source, which eth0 does not lead to. Linux sends it all the same.
-  const int by = chosen >= kEthernetIndex && destination.host == kAnyAddress && is_loopback(source) ? 0 : chosen;
+  const int by = chosen == kEthernetIndex && destination.host == kAnyAddress && is_loopback(source) ? 0 : chosen;
   const Flow flow = TRY(allowed_flow_to(destination, source, by));
   if (!ip().is_group(flow.remote.host)) {
     TRY(ip().check_reachable(flow.remote.host));
@@ -220,16 +214,12 @@ Result<size_t> DatagramSocket::send(Thread&, UserBuffer& buffer, const Outgoing&
 // A socket whose turn has come keeps it until its thread has run, or TCP would always take the room first. As on Linux,
 // one that has little queued itself does not wait for the sake of others.
 bool DatagramSocket::finds_room(Ipv4Address destination, size_t size) {
-  NetworkCard& card = ip().card_for(destination);
   if (room_.was_told || ip().has_room(destination, size) ||
-      unsent_[card.number()].leave_room(kernel_.now(), std::min(kIpHeaderBytes + size, ip().mtu()),
-                                        buffer_size(option::kSendBuffer), card.uplink)) {
+      unsent_.leave_room(kernel_.now(), std::min(kIpHeaderBytes + size, ip().mtu()), buffer_size(option::kSendBuffer),
+                         ip().uplink())) {
     return true;
   }
-  if (std::exchange(card_awaited_, card.number()) != card.number()) {
-    room_.unlink();
-  }
-  card.wait_for_room(room_);
+  ip().wait_for_room(room_);
   return false;
 }
 
@@ -297,8 +287,7 @@ Status DatagramSocket::transmit(Draft draft) {
     draft.header.device = draft.device;
     ip().send(draft.header, draft.bytes, draft.apart);
     if (!ip().is_local(draft.header.destination)) {
-      NetworkCard& card = ip().card_for(draft.header.destination);
-      unsent_[card.number()].add(kernel_.now(), kIpHeaderBytes + draft.bytes.size(), card.uplink);
+      unsent_.add(kernel_.now(), kIpHeaderBytes + draft.bytes.size(), ip().uplink());
     }
   }
   return {};
@@ -317,10 +306,8 @@ void DatagramSocket::send_to_group(const Draft& draft) {
   const bool comes_back =
       by_loopback || !is_multicast(draft.header.destination) || options_.has(option::kMulticastLoop);
   if (comes_back && kind().protocol == IPPROTO_UDP) {
-    kernel_.network().udp().deliver_to_group(by_loopback   ? kLoopbackIndex
-                                             : chosen != 0 ? static_cast<int>(chosen)
-                                                           : ip().interface_to(draft.header.source),
-                                             draft.header, {draft.flow.remote, draft.flow.local},
+    kernel_.network().udp().deliver_to_group(by_loopback ? kLoopbackIndex : kEthernetIndex, draft.header,
+                                             {draft.flow.remote, draft.flow.local},
                                              ByteView(draft.bytes).subspan(header_bytes_));
   }
 }

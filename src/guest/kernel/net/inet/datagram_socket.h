@@ -6,7 +6,6 @@
 #include "guest/kernel/net/inet/icmp_error.h"
 #include "guest/kernel/net/inet/inet_socket.h"
 #include "guest/kernel/net/inet/unsent_datagrams.h"
-#include "scenario/cards.h"
 
 namespace simclock::kernel {
 
@@ -92,9 +91,8 @@ class DatagramSocket : public InetSocket {
   bool receive_shut_ = false;
   bool send_shut_ = false;
   std::optional<Draft> corked_;
-  std::array<UnsentDatagrams, scenario::kMaxCardsOfGuest> unsent_;  // By card.
+  UnsentDatagrams unsent_;
   RoomRelay room_{*this};
-  size_t card_awaited_ = 0;
 };
 
 }  // namespace simclock::kernel

@@ -43,12 +43,12 @@ Result<InterfaceRequest> InterfaceRequest::for_sending(ByteView value) {
 
 Result<int> InterfaceRequest::resolve(const IpLayer& ip) const {
   if (index != 0) {
-    return ip.has_interface(index) ? Result<int>(index) : Errno{ENODEV};
+    return index == kLoopbackIndex || index == kEthernetIndex ? Result<int>(index) : Errno{ENODEV};
   }
   if (!is_empty() && !ip.is_local(address)) {
     return Errno{ENODEV};
   }
-  return ip.interface_to(address);
+  return is_loopback(address) ? kLoopbackIndex : kEthernetIndex;
 }
 
 bool GroupMemberships::is_own_option(int level, int name) {

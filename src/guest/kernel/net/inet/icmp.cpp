@@ -20,9 +20,8 @@ void seal(icmphdr header, MutableByteView message) {
   std::memcpy(message.data(), &header, sizeof header);
 }
 
-PingSocket* find_pinger(const IpLayer& ip, const PortTable& sockets, const icmphdr& echo, Ipv4Address own,
-                        Ipv4Address peer) {
-  return static_cast<PingSocket*>(sockets.find_receiver({{own, ntohs(echo.un.echo.id)}, {peer}}, ip.interface_to(own)));
+PingSocket* find_pinger(const PortTable& sockets, const icmphdr& echo, Ipv4Address own, Ipv4Address peer) {
+  return static_cast<PingSocket*>(sockets.find_receiver({{own, ntohs(echo.un.echo.id)}, {peer}}, interface_for(own)));
 }
 
 }  // namespace
@@ -44,8 +43,7 @@ void IcmpProtocol::receive(const IpPacket& packet) {
     seal({.type = ICMP_ECHOREPLY, .un = header.un}, message);
     reply(packet.header, message);
   } else if (header.type == ICMP_ECHOREPLY) {
-    if (PingSocket* socket = find_pinger(kernel_.network().ip(), ping_sockets_, header, packet.header.destination,
-                                         packet.header.source)) {
+    if (PingSocket* socket = find_pinger(ping_sockets_, header, packet.header.destination, packet.header.source)) {
       socket->deliver(packet.header, 0, packet.payload, packet.options);
     }
   } else if (header.type == ICMP_DEST_UNREACH || header.type == ICMP_TIME_EXCEEDED ||
@@ -81,11 +79,11 @@ void IcmpProtocol::pass_on_error(const IpPacket& packet) {
     kernel_.network().tcp().report(error);
   } else if (sent.protocol == IPPROTO_ICMP) {
     const auto echo = load<icmphdr>(quoted->payload.data());
-    if (PingSocket* socket = find_pinger(kernel_.network().ip(), ping_sockets_, echo, sent.source, sent.destination)) {
+    if (PingSocket* socket = find_pinger(ping_sockets_, echo, sent.source, sent.destination)) {
       socket->report(error, 0, quoted->payload);
     }
     for (InetSocket* socket : raw_sockets_.sockets()) {
-      if (socket->match({{sent.source}, {sent.destination}}, kernel_.network().ip().interface_to(sent.source)) > 0) {
+      if (socket->match({{sent.source}, {sent.destination}}, interface_for(sent.source)) > 0) {
         static_cast<RawIcmpSocket*>(socket)->report(error, 0, quoted->payload);
       }
     }

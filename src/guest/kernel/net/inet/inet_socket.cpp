@@ -93,11 +93,11 @@ SocketAddress InetSocket::local_address() const {
 // Linux, a socket that is bound to lo hears nothing at eth0's address, even from another that is.
 Result<Flow> InetSocket::flow_to(const GivenAddress& destination, Ipv4Address source, int device) const {
   const IpVersions usable = common(destination.versions, versions());
-  if (device != 0 && !ip().has_interface(device)) {
+  if (device != 0 && device != kLoopbackIndex && device != kEthernetIndex) {
     return Errno{ENODEV};
   }
   const bool is_foreign = source != kAnyAddress && !ip().is_local(source) && !ip().is_group(source);
-  if (usable == IpVersions::kNone || (usable != IpVersions::k4 && device >= kEthernetIndex) ||
+  if (usable == IpVersions::kNone || (usable != IpVersions::k4 && device == kEthernetIndex) ||
       (is_foreign && !is_transparent())) {
     return Errno{ENETUNREACH};
   }
@@ -106,9 +106,7 @@ Result<Flow> InetSocket::flow_to(const GivenAddress& destination, Ipv4Address so
   }
   InetAddress remote = destination;
   if (remote.host == kAnyAddress) {
-    remote.host = ip().is_local(source)      ? source
-                  : device >= kEthernetIndex ? ip().card(device - kEthernetIndex).address
-                                             : kLoopbackAddress;
+    remote.host = ip().is_local(source) ? source : device == kEthernetIndex ? ip().address() : kLoopbackAddress;
   }
   if (is_multicast(remote.host) && device == 0 && options_[option::kMulticastInterface] == kLoopbackIndex) {
     device = kLoopbackIndex;

@@ -93,15 +93,9 @@ std::vector<Record> look_up_reversed(const guest::NameBook& book, const NameServ
     return {};
   }
   const Ipv4Address address{le32toh(reversed.s_addr)};
-  if (const std::optional<GuestId> id = book.find(address); id && !book.are_apart(asker, *id) && is_listed(*id)) {
-    const guest::NameBook::Entry& entry = book.entries()[*id];
-    if (const auto card = std::ranges::find(entry.cards, address, &guest::NameBook::Card::address);
-        card != entry.cards.end()) {
-      return {name_record(card->name)};
-    }
-    if (state.address_of(book, *id) == address) {
-      return {name_record(entry.names.front())};
-    }
+  if (const std::optional<GuestId> id = book.find(address);
+      id && state.address_of(book, *id) == address && !book.are_apart(asker, *id) && is_listed(*id)) {
+    return {name_record(book.entries()[*id].names.front())};
   }
   return address == kLoopbackAddress ? std::vector{name_record(kLocalName)} : std::vector<Record>{};
 }
@@ -117,11 +111,6 @@ std::vector<Record> look_up(const guest::NameBook& book, const NameServer::State
   for (const GuestId guest : book.find(name, asker, is_listed)) {
     if (!book.are_apart(asker, guest) && is_listed(guest)) {
       records.push_back(address_record(state.address_of(book, guest)));
-    }
-  }
-  if (const auto card = book.find_card(name)) {
-    if (const GuestId owner = book.find(*card).value(); !book.are_apart(asker, owner) && is_listed(owner)) {
-      records.push_back(address_record(*card));
     }
   }
   return folded == kLocalName ? std::vector{address_record(kLoopbackAddress)} : records;

@@ -36,11 +36,6 @@ class NameServer {
   NameServer(State first, Random random, guest::FaultDice dice = {})
       : state(std::move(first)), random_(random), dice_(dice) {}
 
-  void stir(uint64_t salt) {
-    random_.stir(salt);
-    dice_.stir(salt);
-  }
-
   struct Query {
     GuestId asker = 0;
     ByteView message;

@@ -76,9 +76,7 @@ void UdpProtocol::report(const IcmpError& error) {
   const auto header = load<udphdr>(sent.payload.data());
   const Flow flow{{sent.header.source, ntohs(header.source)}, {sent.header.destination, ntohs(header.dest)}};
   // Here alone Linux goes by the device that really carried the packet.
-  const IpLayer& ip = kernel_.network().ip();
-  const int interface =
-      ip.is_local(error.header.source) ? kLoopbackIndex : ip.card_for(error.header.destination).index();
+  const int interface = kernel_.network().ip().is_local(error.header.source) ? kLoopbackIndex : kEthernetIndex;
   if (InetSocket* socket = ports_.find_receiver(flow, interface)) {
     static_cast<UdpSocket*>(socket)->report(error, flow.remote.port, sent.payload.subspan(sizeof header));
   }

@@ -14,7 +14,7 @@ inline constexpr uint32_t kLoopbackMtu = 65536;
 inline constexpr int kLoopbackIndex = 1;
 inline constexpr int kEthernetIndex = 2;
 inline constexpr int kTransmitQueueLength = 1000;
-// lo and eth0 are each on a /8.
+// Both interfaces are on a /8.
 inline constexpr int kPrefixBits = 8;
 inline constexpr uint32_t kNetmask = ~uint32_t{0} << (32 - kPrefixBits);
 
@@ -26,7 +26,7 @@ constexpr bool is_broadcast_for(Ipv4Address own, Ipv4Address address) {
   return address.value == UINT32_MAX || address == broadcast_of(own) || address == broadcast_of(kLoopbackAddress);
 }
 inline constexpr char kWarningOfGroups[] = "multicast and broadcast packets reach no other guest";
-// The one that a packet for this address leaves by, or counts as having come by, unless that is a further card.
+// The one that a packet for this address leaves by, or counts as having come by.
 constexpr int interface_for(Ipv4Address destination) {
   return is_loopback(destination) ? kLoopbackIndex : kEthernetIndex;
 }
@@ -37,20 +37,15 @@ struct Interface {
   int index;
   std::string_view name;
   Ipv4Address address;
-  uint8_t prefix_bits;
   uint32_t mtu;
   uint32_t flags;  // IFF_UP and the rest.
   uint16_t hardware_type;
   std::array<uint8_t, 6> hardware_address;
 
   [[nodiscard]] bool is_loopback() const { return index == kLoopbackIndex; }
-  [[nodiscard]] uint32_t netmask() const { return ~uint32_t{0} << (32 - prefix_bits); }
-  [[nodiscard]] Ipv4Address network() const { return {address.value & netmask()}; }
-  [[nodiscard]] Ipv4Address broadcast() const { return {address.value | ~netmask()}; }
 };
 
-Interface loopback_interface();
-// `number` is 0 for eth0.
-Interface ethernet_interface(size_t number, Ipv4Address address, uint8_t prefix_bits);
+// lo and eth0, for the guest with this address.
+std::array<Interface, 2> interfaces_of(Ipv4Address address);
 
 }  // namespace simclock::kernel

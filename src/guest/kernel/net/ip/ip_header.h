@@ -23,8 +23,7 @@ struct IpHeader {
   uint8_t ttl = kDefaultTtl;
   bool dont_fragment = false;
   bool more_fragments = false;
-  // Not on the wire: the one that its sender is bound to, or 0. A looped packet arrives by that one,
-  // and one for a further card's address by that card.
+  // Not on the wire: the one that its sender is bound to, or 0. A looped packet arrives by that one.
   uint8_t device = 0;
   uint16_t id = 0;
   uint16_t fragment_offset = 0;   // In bytes.

@@ -2,68 +2,33 @@
 
 #include <netinet/in.h>
 #include <netinet/ip.h>
-#include <netinet/udp.h>
+#include <sys/epoll.h>
 
 #include <algorithm>
 #include <utility>
 
 #include "base/buffer_page.h"
-#include "guest/kernel/aims/aims.h"
 #include "guest/kernel/net/inet/icmp.h"
 #include "guest/kernel/net/network_stack.h"
 #include "guest/world.h"
-#include "scenario/cards.h"
 
 namespace simclock::kernel {
 
 IpLayer::IpLayer(Kernel& kernel)
     : kernel_(kernel),
+      address_(kernel.spec().address),
       mtu_(guest::world().scenario().network.mtu),
-      first_(kernel, 0, kernel.spec().address, kPrefixBits, kernel.spec().uplink()) {
-  const scenario::Scenario& scenario = guest::world().scenario();
-  const scenario::Cards cards(scenario);
-  for (const scenario::Card& card : cards.further_of(kernel.id())) {
-    further_.push_back(std::make_unique<NetworkCard>(kernel, card_count(), card.address,
-                                                     scenario.subnets[card.subnet].prefix_bits,
-                                                     cards.uplink(cards.id_of(card))));
-  }
-}
+      uplink_(kernel.spec().uplink()) {}
 
-size_t IpLayer::number_for(Ipv4Address address) const {
-  const auto found = std::ranges::find_if(further_, [&](const auto& card) { return card->is_on_subnet_of(address); });
-  return found == further_.end() ? 0 : (*found)->number();
-}
-
-std::vector<Interface> IpLayer::interfaces() const {
-  std::vector all{loopback_interface()};
-  for (size_t number = 0; number < card_count(); ++number) {
-    all.push_back(card(number).interface());
-  }
-  return all;
-}
-
-InterfaceTraffic IpLayer::of_all_cards(InterfaceTraffic NetworkCard::*direction) const {
-  InterfaceTraffic sum;
-  for (size_t number = 0; number < card_count(); ++number) {
-    sum = {sum.packets + (card(number).*direction).packets, sum.bytes + (card(number).*direction).bytes};
-  }
-  return sum;
-}
-
-bool IpLayer::is_broadcast(Ipv4Address address) const {
-  return is_broadcast_for(first_.address, address) ||
-         (!further_.empty() && address == card_for(address).interface().broadcast());
-}
+bool IpLayer::is_broadcast(Ipv4Address address) const { return is_broadcast_for(address_, address); }
 
 Result<Ipv4Address> IpLayer::source_for(Ipv4Address destination, Ipv4Address bound, int device) const {
-  const bool is_by_card = device >= kEthernetIndex;
-  const NetworkCard& by = is_by_card ? card(device - kEthernetIndex) : card_for(destination);
   if (bound == kAnyAddress || is_group(bound)) {
     const bool stays_inside = is_loopback(destination) || (device == kLoopbackIndex && is_multicast(destination));
-    return stays_inside && !is_by_card ? kLoopbackAddress : by.address;
+    return stays_inside && device != kEthernetIndex ? kLoopbackAddress : address_;
   }
-  const bool leaves =
-      device != 0 ? is_by_card && destination != by.address : !is_local(destination) && !is_group(destination);
+  const bool leaves = device != 0 ? device == kEthernetIndex && destination != address_
+                                  : !is_local(destination) && !is_group(destination);
   if (is_loopback(bound) && leaves) {
     return Errno{EINVAL};
   }
@@ -71,18 +36,14 @@ Result<Ipv4Address> IpLayer::source_for(Ipv4Address destination, Ipv4Address bou
 }
 
 bool IpLayer::is_anothers(Ipv4Address destination) const {
-  return guest::world().find_peer(kernel_.id(), destination).has_value();
-}
-
-bool IpLayer::gets_out_to(Ipv4Address destination) const {
-  return is_anothers(destination) && (kernel_.aims() == nullptr || !kernel_.aims()->is_cut_off());
+  return guest::world().find(destination).value_or(kernel_.id()) != kernel_.id();
 }
 
 Status IpLayer::check_reachable(Ipv4Address destination) {
   if (is_local(destination) || is_anothers(destination)) {
     return {};
   }
-  if (card_for(destination).is_on_subnet_of(destination)) {
+  if (network_of(destination) == network_of(address_)) {
     return Errno{EHOSTUNREACH};
   }
   ++counters.no_routes;
@@ -101,23 +62,40 @@ void IpLayer::learn_path_mtu(Ipv4Address destination, size_t mtu) {
   }
 }
 
-void IpLayer::change_uplinks(const scenario::GuestSettings& settings) {
-  for (size_t number = 0; number < card_count(); ++number) {
-    card(number).change_uplink(settings.uplink_numbered(number));
+void IpLayer::wait_for_room(Waiter& waiter) {
+  if (!waiter.is_linked()) {
+    line_.push_back(waiter);
+  }
+  if (room_alarm_.deadline() == kNever) {
+    room_alarm_.set(uplink_.room_at(kernel_.now(), mtu_));
   }
 }
 
-void IpLayer::set_powered(bool powered) {
-  for (size_t number = 0; number < card_count(); ++number) {
-    if (!powered) {
-      card(number).lose_power();
-    } else if (!powered_) {
-      card(number).received = card(number).sent = {};
-    }
+// One that fills the queue again goes to the back, so senders take turns.
+void IpLayer::serve_line() {
+  serving_line_ = true;
+  while (!line_.empty() && uplink_.has_room(kernel_.now(), mtu_)) {
+    Waiter& first = line_.front();
+    line_.pop_front();
+    first.on_events(EPOLLOUT);
   }
+  serving_line_ = false;
+  set_room_alarm();
+}
+
+void IpLayer::set_room_alarm() { room_alarm_.set(line_.empty() ? kNever : uplink_.room_at(kernel_.now(), mtu_)); }
+
+void IpLayer::change_uplink(const scenario::LinkSpec& link) {
+  uplink_.change(kernel_.now(), link);
+  set_room_alarm();
+}
+
+void IpLayer::set_powered(bool powered) {
   powered_ = powered;
   if (!powered) {
+    uplink_.lose_power(kernel_.now());
     path_mtus_.clear();
+    set_room_alarm();
   }
 }
 
@@ -126,12 +104,6 @@ void IpLayer::send(IpHeader header, ByteView payload, bool apart) {
   const size_t limit = header.dont_fragment ? payload.size() : mtu_to(header.destination) - kIpHeaderBytes;
   if (header.protocol == IPPROTO_ICMP && !payload.empty()) [[unlikely]] {
     ++kernel_.network().icmp().sent[payload.front()];
-  }
-  if (kernel_.aims() != nullptr && header.protocol == IPPROTO_UDP && payload.size() > sizeof(udphdr) &&
-      is_anothers(header.destination)) [[unlikely]] {
-    const auto udp = load<udphdr>(payload.data());
-    const ByteView data = payload.subspan(sizeof udp);
-    kernel_.aims()->note_sent({IPPROTO_UDP, std::min(ntohs(udp.source), ntohs(udp.dest)), data.size(), data});
   }
   const uint64_t is_cut = payload.size() > limit ? 1 : 0;
   counters.datagrams_cut += is_cut;
@@ -151,16 +123,15 @@ MutableByteView IpLayer::emit(IpHeader header, size_t payload_size, bool apart, 
   MutableByteView packet;
   if (is_local(header.destination)) {
     packet = loop_back(size, header.device);
-  } else if (!gets_out_to(header.destination)) [[unlikely]] {
+  } else if (!is_anothers(header.destination)) [[unlikely]] {
     unroutable_.resize(size);
     packet = unroutable_;
   } else {
-    NetworkCard& by = card_for(header.destination);
-    if ((header.tos & kEcnBits) != 0 && by.uplink.is_congested(kernel_.now())) {
+    if ((header.tos & kEcnBits) != 0 && uplink_.is_congested(kernel_.now())) {
       header.tos |= kEcnBits;
     }
-    by.sent.count(size);
-    const Instant departed = by.uplink.add(kernel_.now(), size, apart);
+    sent.count(size);
+    const Instant departed = uplink_.add(kernel_.now(), size, apart);
     packet = held != nullptr ? kernel_.outbox().add_held_packet(kernel_.now(), departed, size - held->size(), *held)
                              : kernel_.transmit(departed, size);
   }

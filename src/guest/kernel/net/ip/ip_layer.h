@@ -2,19 +2,31 @@
 
 #include <cstdint>
 #include <map>
-#include <memory>
 #include <vector>
 
 #include "base/result.h"
+#include "guest/devices/uplink.h"
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/packet_prices.h"
 #include "guest/kernel/core/timer.h"
 #include "guest/kernel/core/wait_queue.h"
 #include "guest/kernel/net/ip/interfaces.h"
 #include "guest/kernel/net/ip/ip_header.h"
-#include "guest/kernel/net/ip/network_card.h"
 
 namespace simclock::kernel {
+
+struct InterfaceTraffic {
+  uint64_t packets = 0;
+  uint64_t bytes = 0;
+
+  static constexpr size_t kEthernetHeaderBytes = 14;
+
+  [[nodiscard]] uint64_t ip_bytes() const { return bytes - packets * kEthernetHeaderBytes; }
+  void count(size_t ip_bytes) {
+    ++packets;
+    bytes += kEthernetHeaderBytes + ip_bytes;
+  }
+};
 
 // For /proc/net/snmp.
 struct ProtocolCounters {
@@ -49,36 +61,15 @@ struct ProtocolCounters {
   uint64_t earlier_tcp_timeouts = 0;
 };
 
-// The sending half of IPv4, with the interfaces under it.
+// The sending half of IPv4, with the two interfaces under it.
 class IpLayer {
  public:
   explicit IpLayer(Kernel& kernel);
 
-  // Of eth0. It changes only while the power is off.
-  [[nodiscard]] Ipv4Address address() const { return first_.address; }
-  void set_address(Ipv4Address address) { first_.address = address; }
-  [[nodiscard]] size_t card_count() const { return 1 + further_.size(); }
-  [[nodiscard]] const NetworkCard& card(size_t number) const { return number == 0 ? first_ : *further_[number - 1]; }
-  NetworkCard& card(size_t number) { return number == 0 ? first_ : *further_[number - 1]; }
-  // The one that is on the address's subnet, or else eth0, which has the default route.
-  [[nodiscard]] const NetworkCard& card_for(Ipv4Address address) const {
-    return further_.empty() ? first_ : card(number_for(address));
-  }
-  NetworkCard& card_for(Ipv4Address address) { return further_.empty() ? first_ : card(number_for(address)); }
-  // From lo on, in the order of their indexes.
-  [[nodiscard]] std::vector<Interface> interfaces() const;
-  [[nodiscard]] bool has_interface(int64_t index) const {
-    return index >= kLoopbackIndex && index <= card(further_.size()).index();
-  }
-  // The one that a packet for this address leaves by, or counts as having come by.
-  [[nodiscard]] int interface_to(Ipv4Address address) const {
-    return is_loopback(address) ? kLoopbackIndex : card_for(address).index();
-  }
-  [[nodiscard]] InterfaceTraffic of_all_cards(InterfaceTraffic NetworkCard::*direction) const;
-
-  [[nodiscard]] bool is_local(Ipv4Address address) const {
-    return address == card_for(address).address || is_loopback(address);
-  }
+  [[nodiscard]] Ipv4Address address() const { return address_; }
+  // While the power is off.
+  void set_address(Ipv4Address address) { address_ = address; }
+  [[nodiscard]] bool is_local(Ipv4Address address) const { return address == address_ || is_loopback(address); }
   [[nodiscard]] bool is_broadcast(Ipv4Address address) const;
   [[nodiscard]] bool is_group(Ipv4Address address) const { return is_multicast(address) || is_broadcast(address); }
   [[nodiscard]] size_t mtu() const { return mtu_; }
@@ -91,21 +82,22 @@ class IpLayer {
   [[nodiscard]] Result<Ipv4Address> source_for(Ipv4Address destination, Ipv4Address bound, int device) const;
   // Linux sends by a socket's device even what cannot arrive that way.
   [[nodiscard]] bool leads_to(int device, Ipv4Address destination) const {
-    return admits(device, interface_to(destination)) || (device == kLoopbackIndex && is_local(destination));
+    return admits(device, interface_for(destination)) || destination == address_;
   }
-  // Not an address that this guest has had, or will have, nor one of a subnet that it is not on.
+  // Not an address that this guest has had, or will have.
   [[nodiscard]] bool is_anothers(Ipv4Address destination) const;
-  // What is sent there goes onto the link, unless the guest has cut itself off.
-  [[nodiscard]] bool gets_out_to(Ipv4Address destination) const;
   // Only guests can be reached.
   [[nodiscard]] Status check_reachable(Ipv4Address destination);
 
-  // As the card's. Sending never fails.
+  // A sender that can wait asks first, and joins the line if there is no room or others wait. Sending never fails.
   bool has_room(Ipv4Address destination, size_t payload_size) {
-    return is_local(destination) ||
-           card_for(destination).has_room(kernel_.now(), std::min(kIpHeaderBytes + payload_size, mtu()));
+    const size_t size = std::min(kIpHeaderBytes + payload_size, mtu());
+    return is_local(destination) || ((line_.empty() || serving_line_) && uplink_.has_room(kernel_.now(), size));
   }
-  void change_uplinks(const scenario::GuestSettings& settings);
+  // The waiter is taken out of the line and told, once.
+  void wait_for_room(Waiter& waiter);
+  devices::Uplink& uplink() { return uplink_; }
+  void change_uplink(const scenario::LinkSpec& link);
 
   // Makes one packet, within the MTU, and gives its payload to be filled before the next call.
   // One for another guest may end in `held` bytes, which count in its size but are left out of what is to be filled.
@@ -124,9 +116,13 @@ class IpLayer {
 
   Duration time_in_work{};  // Zero, unless the protocols have a packet from the link.
   InterfaceTraffic looped;
+  InterfaceTraffic received;
+  InterfaceTraffic sent;
   ProtocolCounters counters;
 
  private:
+  using Line = boost::intrusive::list<Waiter, boost::intrusive::constant_time_size<false>>;
+
   template <void (IpLayer::*Action)()>
   struct Alarm final : Timer {
     explicit Alarm(IpLayer& owner) : Timer(owner.kernel_.timers(), TimeBase::kTrue), layer(owner) {}
@@ -144,19 +140,23 @@ class IpLayer {
     Instant until;
   };
 
-  [[nodiscard]] size_t number_for(Ipv4Address address) const;
   [[nodiscard]] size_t path_mtu(Ipv4Address destination) const;
   void charge(scenario::Price price, uint8_t protocol, size_t size);
   MutableByteView loop_back(size_t size, uint8_t device);
+  void serve_line();
+  void set_room_alarm();
   void deliver_looped();
 
   Kernel& kernel_;
-  std::vector<std::unique_ptr<NetworkCard>> further_;
+  Ipv4Address address_;
   uint16_t next_id_ = 0;
   uint16_t mtu_;
   PacketPrices packet_prices_{mtu_};
   bool powered_ = true;
-  NetworkCard first_;
+  bool serving_line_ = false;
+  devices::Uplink uplink_;
+  Line line_;
+  Alarm<&IpLayer::serve_line> room_alarm_{*this};
   // Delivered from a timer, so that no protocol is entered while it is sending.
   std::vector<Looped> looped_;
   Alarm<&IpLayer::deliver_looped> loop_alarm_{*this};

@@ -29,22 +29,22 @@ void add_link(Reply& reply, const IpLayer& ip, const Interface& interface) {
   reply.attribute(IFLA_MTU, bytes_of(interface.mtu));
   reply.attribute(IFLA_ADDRESS, interface.hardware_address);
   reply.attribute(IFLA_BROADCAST, broadcast);
-  const InterfaceTraffic in = interface.is_loopback() ? ip.looped : ip.card(interface.index - kEthernetIndex).received;
-  const InterfaceTraffic out = interface.is_loopback() ? ip.looped : ip.card(interface.index - kEthernetIndex).sent;
+  const InterfaceTraffic in = interface.is_loopback() ? ip.looped : ip.received;
+  const InterfaceTraffic out = interface.is_loopback() ? ip.looped : ip.sent;
   reply.attribute(IFLA_STATS64, bytes_of(rtnl_link_stats64{in.packets, out.packets, in.bytes, out.bytes}));
 }
 
 void add_address(Reply& reply, const Interface& interface) {
   const uint8_t scope = interface.is_loopback() ? RT_SCOPE_HOST : RT_SCOPE_UNIVERSE;
   reply.begin(RTM_NEWADDR, bytes_of(ifaddrmsg{.ifa_family = AF_INET,
-                                              .ifa_prefixlen = interface.prefix_bits,
+                                              .ifa_prefixlen = kPrefixBits,
                                               .ifa_flags = IFA_F_PERMANENT,
                                               .ifa_scope = scope,
                                               .ifa_index = static_cast<uint32_t>(interface.index)}));
   reply.attribute(IFA_ADDRESS, interface.address);
   reply.attribute(IFA_LOCAL, interface.address);
   if (!interface.is_loopback()) {
-    reply.attribute(IFA_BROADCAST, interface.broadcast());
+    reply.attribute(IFA_BROADCAST, broadcast_of(interface.address));
   }
   reply.attribute(IFA_LABEL, interface.name);
 }
@@ -70,15 +70,15 @@ void add_route(Reply& reply, const Interface& interface, Ipv4Address destination
   reply.attribute(RTA_OIF, bytes_of(interface.index));
 }
 
-// All of an interface's routes are alike in what a filter can ask for.
-bool admits_routes(const Request<rtmsg>& filter, const Interface& interface) {
+// All routes that a dump lists are alike in what a filter can ask for.
+bool admits_routes(const Request<rtmsg>& filter) {
   const auto number = [&](uint16_t type, uint32_t otherwise) {
     const ByteView value = filter.attribute(type);
     return value.size() == sizeof(uint32_t) ? load<uint32_t>(value.data()) : otherwise;
   };
   const rtmsg& fixed = filter.fixed;
   return fixed.rtm_flags == 0 && admits(fixed.rtm_protocol, RTPROT_KERNEL) && admits(fixed.rtm_type, RTN_UNICAST) &&
-         admits(number(RTA_TABLE, fixed.rtm_table), RT_TABLE_MAIN) && admits(number(RTA_OIF, 0), interface.index);
+         admits(number(RTA_TABLE, fixed.rtm_table), RT_TABLE_MAIN) && admits(number(RTA_OIF, 0), kEthernetIndex);
 }
 
 bool is_valid_filter(const rtmsg& filter) {
@@ -90,17 +90,15 @@ void dump(Reply& reply, const IpLayer& ip, uint16_t type, ByteView body, bool is
   const uint32_t only = is_strict && type == RTM_GETADDR ? Request<ifaddrmsg>(body).fixed.ifa_index : 0;
   const uint8_t family = Request<rtgenmsg>(body).fixed.rtgen_family;
   const bool wants_ipv4 = family == AF_UNSPEC || family == AF_INET;
-  for (const Interface& interface : ip.interfaces()) {
+  for (const Interface& interface : interfaces_of(ip.address())) {
     if (type == RTM_GETLINK) {
       add_link(reply, ip, interface);
     } else if (type == RTM_GETADDR && wants_ipv4 && admits(only, interface.index)) {
       add_address(reply, interface);
     } else if (type == RTM_GETROUTE && wants_ipv4 && !interface.is_loopback() &&
-               (!is_strict || admits_routes(Request<rtmsg>(body), interface))) {
-      if (interface.index == kEthernetIndex) {
-        add_route(reply, interface, kAnyAddress, 0);
-      }
-      add_route(reply, interface, interface.network(), interface.prefix_bits);
+               (!is_strict || admits_routes(Request<rtmsg>(body)))) {
+      add_route(reply, interface, kAnyAddress, 0);
+      add_route(reply, interface, network_of(ip.address()), kPrefixBits);
     }
   }
   if (type == RTM_GETADDR && (family == AF_UNSPEC || family == AF_INET6) && admits(only, kLoopbackIndex)) {
@@ -110,7 +108,7 @@ void dump(Reply& reply, const IpLayer& ip, uint16_t type, ByteView body, bool is
 
 Status get_link(Reply& reply, const IpLayer& ip, const Request<ifinfomsg>& request) {
   const std::string_view name = text_before_nul(request.attribute(IFLA_IFNAME));
-  for (const Interface& interface : ip.interfaces()) {
+  for (const Interface& interface : interfaces_of(ip.address())) {
     if (interface.index == request.fixed.ifi_index || interface.name == name) {
       add_link(reply, ip, interface);
       return {};
@@ -125,8 +123,8 @@ Status get_route(Reply& reply, const IpLayer& ip, const Request<rtmsg>& request)
     return Errno{ENETUNREACH};
   }
   const Ipv4Address destination{ntohl(load<uint32_t>(wanted.data()))};
-  add_route(reply, is_loopback(destination) ? loopback_interface() : ip.card_for(destination).interface(), destination,
-            32);
+  const auto [loopback, ethernet] = interfaces_of(ip.address());
+  add_route(reply, is_loopback(destination) ? loopback : ethernet, destination, 32);
   return {};
 }
 

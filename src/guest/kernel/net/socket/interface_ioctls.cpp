@@ -16,7 +16,7 @@ namespace simclock::kernel {
 namespace {
 
 using machine::UserPtr;
-using Interfaces = std::span<const Interface>;
+using Interfaces = std::array<Interface, 2>;
 
 void put_address(ifreq& request, Ipv4Address address) {
   request.ifr_addr = load<sockaddr>(InetAddress{address}.to_socket_address(AF_INET).bytes().data());
@@ -27,7 +27,7 @@ void put_name(ifreq& request, const Interface& interface) {
   interface.name.copy(request.ifr_name, IFNAMSIZ - 1);
 }
 
-Status list_interfaces(Interfaces interfaces, UserPtr<ifconf> argument) {
+Status list_interfaces(const Interfaces& interfaces, UserPtr<ifconf> argument) {
   ifconf list = TRY(argument.read());
   const UserPtr<ifreq> entries{reinterpret_cast<uint64_t>(list.ifc_req)};
   const size_t room = std::max(list.ifc_len, 0) / sizeof(ifreq);
@@ -68,10 +68,10 @@ Status describe(const Interface& interface, uint32_t question, ifreq& answer) {
       put_address(answer, interface.address);
       return {};
     case SIOCGIFBRDADDR:
-      put_address(answer, interface.is_loopback() ? kAnyAddress : interface.broadcast());
+      put_address(answer, interface.is_loopback() ? kAnyAddress : broadcast_of(interface.address));
       return {};
     case SIOCGIFNETMASK:
-      put_address(answer, {interface.netmask()});
+      put_address(answer, {kNetmask});
       return {};
     case SIOCGIFHWADDR:
       answer.ifr_hwaddr = {.sa_family = interface.hardware_type};
@@ -84,7 +84,8 @@ Status describe(const Interface& interface, uint32_t question, ifreq& answer) {
 
 }  // namespace
 
-Status interface_ioctl(Interfaces interfaces, uint32_t request, uint64_t argument) {
+Status interface_ioctl(Ipv4Address own_address, uint32_t request, uint64_t argument) {
+  const Interfaces interfaces = interfaces_of(own_address);
   if (request == SIOCGIFCONF) {
     return list_interfaces(interfaces, {argument});
   }
@@ -94,8 +95,8 @@ Status interface_ioctl(Interfaces interfaces, uint32_t request, uint64_t argumen
   const UserPtr<ifreq> place{argument};
   ifreq record = TRY(place.read());
   const std::string_view name = text_before_nul(bytes_of(record.ifr_name));
-  const auto found = request == SIOCGIFNAME ? std::ranges::find(interfaces, record.ifr_ifindex, &Interface::index)
-                                            : std::ranges::find(interfaces, name, &Interface::name);
+  const auto* found = request == SIOCGIFNAME ? std::ranges::find(interfaces, record.ifr_ifindex, &Interface::index)
+                                             : std::ranges::find(interfaces, name, &Interface::name);
   if (found == interfaces.end()) {
     return Errno{ENODEV};
   }

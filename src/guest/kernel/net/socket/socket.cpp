@@ -83,7 +83,7 @@ SyscallResult Socket::ioctl(Thread&, uint32_t request, uint64_t argument) {
       }
       return UserPtr<int>{argument}.write(is_at_urgent_mark() ? 1 : 0);
     default:
-      return interface_ioctl(kernel_.network().ip().interfaces(), request, argument);
+      return interface_ioctl(kernel_.network().ip().address(), request, argument);
   }
 }
 

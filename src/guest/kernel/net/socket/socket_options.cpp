@@ -163,7 +163,8 @@ Result<Bytes> Socket::get_socket_option(int name) {
       return option_bytes(ucred{0, ~uid_t{0}, ~gid_t{0}});
     case SO_BINDTODEVICE: {
       const int64_t index = options_[option::kDeviceIndex];
-      const std::string_view device = index == 0 ? "" : kernel_.network().ip().interfaces().at(index - 1).name;
+      const std::string_view device =
+          index == 0 ? "" : interfaces_of(kernel_.network().ip().address()).at(index - 1).name;
       return Bytes(device.begin(), device.end() + (device.empty() ? 0 : 1));
     }
     default:
@@ -194,8 +195,8 @@ Result<Bytes> Socket::get_plain_option(int level, int name) const {
 }
 
 Status Socket::bind_to_device(std::string_view name) {
-  const auto interfaces = kernel_.network().ip().interfaces();
-  const auto found = std::ranges::find(interfaces, name, &Interface::name);
+  const auto interfaces = interfaces_of(kernel_.network().ip().address());
+  const auto* found = std::ranges::find(interfaces, name, &Interface::name);
   if (found == interfaces.end() && !name.empty()) {
     return Errno{ENODEV};
   }

@@ -224,7 +224,7 @@ bool TcpEndpoint::transmit(const tcp::Segment& segment) {
   }
   if (!segment.has(tcp::kRst) && !protocol_.ip().has_room(flow_.remote.host, segment.wire_size()) &&
       can_wait_for_room_) {
-    protocol_.ip().card_for(flow_.remote.host).wait_for_room(*this);
+    protocol_.ip().wait_for_room(*this);
     return false;
   }
   if (loans_) [[unlikely]] {

@@ -1,7 +1,6 @@
 #include "guest/kernel/net/tcp/tcp_protocol.h"
 
 #include <algorithm>
-#include "guest/kernel/aims/aims.h"
 
 #include "guest/kernel/net/name_service.h"
 #include "guest/kernel/net/network_stack.h"
@@ -162,7 +161,7 @@ void TcpProtocol::complete_handshake(const EndpointPtr& endpoint, TcpSocket& lis
 // Linux does not refuse what came by a device that has no route to its address.
 void TcpProtocol::refuse(const Flow& flow, int interface, const tcp::Segment& segment) {
   if (const std::optional<tcp::Segment> reset = tcp::reset_for(segment);
-      reset && interface == ip_.interface_to(flow.local.host)) {
+      reset && interface == interface_for(flow.local.host)) {
     emit(flow, *reset);
   }
 }
@@ -196,11 +195,7 @@ void TcpProtocol::emit(const Flow& flow, const tcp::Segment& segment, IpMarks ma
   ++ip_.counters.tcp_sent;
   ip_.counters.tcp_resets_sent += segment.has(tcp::kRst) ? 1 : 0;
   const bool may_hold = segment.payload_size() >= kLeastHeldBytes && !ip_.is_local(header.destination) &&
-                        ip_.gets_out_to(header.destination);
-  if (kernel_.aims() != nullptr && ip_.is_anothers(header.destination)) [[unlikely]] {
-    kernel_.aims()->note_sent({IPPROTO_TCP, std::min(segment.source_port, segment.destination_port),
-                               segment.payload_size(), segment.payload, segment.payload_rest});
-  }
+                        ip_.is_anothers(header.destination);
   if (const auto held = may_hold ? HeldBytes::hold(segment.payload, segment.payload_rest) : std::nullopt) {
     tcp::write_header(segment, header.source, header.destination, ip_.emit(header, segment.wire_size(), false, &*held));
   } else {

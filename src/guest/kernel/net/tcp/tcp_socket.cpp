@@ -155,7 +155,7 @@ Status TcpSocket::listen(Thread& /*thread*/, uint32_t backlog) {
       return Errno{EADDRINUSE};
     }
     listener_ = std::make_unique<Listener>();
-    if (overlap(flow_.local.host, ip().card_for(flow_.local.host).address) && overlap(versions(), IpVersions::k4)) {
+    if (overlap(flow_.local.host, ip().address()) && overlap(versions(), IpVersions::k4)) {
       kernel_.processes().init->on_listening(flow_.local.port);
     }
   }

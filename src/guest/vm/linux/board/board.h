@@ -35,8 +35,6 @@ bool simclock_is_report_due(void);
 void simclock_wait_for_orders(void);
 void simclock_take_overdue_interrupts(void);
 void simclock_set_writeback(u64 now, u64 delay);
-// Returns whether that is a change.
-bool simclock_set_drift(u64 now, const struct simclock_drift* wanted);
 void simclock_tell_unchanged_pages(void);
 void simclock_retime_disk(u64 now);
 void __noreturn simclock_lose_power(void);
@@ -54,7 +52,7 @@ void simclock_fill_frames(struct page* first, size_t offset, size_t bytes);
 const void* simclock_bytes_of(const struct page* page);
 void simclock_nic_receive(const struct simclock_arrival* packet, u64 at);
 bool simclock_nic_is_full(void);
-void simclock_nic_expect_room(unsigned int card, u64 at);
+void simclock_nic_expect_room(u64 at);
 extern unsigned int simclock_mtu;
 bool simclock_is_in_train(u8 protocol, size_t size);
 // `plain` is the price of sending one, or of receiving it. The packets after it may then have another.
@@ -115,8 +113,6 @@ struct simclock_disk {
   unsigned int number;
   u64 first_sector;  // In the row of all of them.
   bool is_raw;
-  bool is_stacked;  // It is none of the board's, but a loop or mapped device, or a remote one.
-  struct block_device* device;
   struct super_block* file_system;  // Once init has mounted it.
 };
 extern struct simclock_disk simclock_disks[SIMCLOCK_MAX_DISKS];

@@ -118,10 +118,8 @@ static u64 ask_to_advance(u64 target) {
   simclock_prices = answer->reply.prices;
   simclock_counts_programs = answer->reply.counts_programs;
   simclock_set_writeback(answer->reply.time, answer->reply.writeback);
-  for (unsigned int card = 0; card < SIMCLOCK_MAX_CARDS; ++card) {
-    if (answer->reply.room_at[card] != 0) {
-      simclock_nic_expect_room(card, answer->reply.room_at[card]);
-    }
+  if (answer->reply.room_at != 0) {
+    simclock_nic_expect_room(answer->reply.room_at);
   }
   if (answer->reply.time > target) {
     was_paused = true;
@@ -141,7 +139,7 @@ static u64 ask_to_advance(u64 target) {
     time_travel_add_event_rel(&finish, answer->reply.time - time_travel_now());
   }
   reached = answer->reply.time;
-  if (simclock_set_drift(reached, &answer->reply.drift) || answer->reply.has_disk_changed) {
+  if (answer->reply.has_disk_changed) {
     simclock_retime_disk(reached);  // Its questions overwrite the answer.
   }
   return reached;

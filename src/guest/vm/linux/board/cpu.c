@@ -99,8 +99,8 @@ bool simclock_emulate_vsyscall(struct uml_pt_regs* registers) {
 
 static void read_time_stamp(struct uml_pt_regs* registers) {
   time_travel_ndelay(TIME_STAMP_NS);
-  UPT_AX(registers) = lower_32_bits(simclock_reading_at(time_travel_now()));
-  UPT_DX(registers) = upper_32_bits(simclock_reading_at(time_travel_now()));
+  UPT_AX(registers) = lower_32_bits(time_travel_now());
+  UPT_DX(registers) = upper_32_bits(time_travel_now());
 }
 
 static void read_model(struct uml_pt_regs* registers) {

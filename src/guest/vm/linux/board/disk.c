@@ -17,12 +17,8 @@ __setup("disks=", take_disks);
 
 struct simclock_disk simclock_disks[SIMCLOCK_MAX_DISKS];
 
-static const struct block_device_operations operations;
-
 struct simclock_disk* simclock_disk_of(struct block_device* device) {
-  static struct simclock_disk of_the_guests_making = {.is_raw = true, .is_stacked = true};
-
-  return device->bd_disk->fops == &operations ? device->bd_disk->private_data : &of_the_guests_making;
+  return device->bd_disk->private_data;
 }
 
 // A writer, or a reader with more to submit, waits while the queue is longer than this, to leave room for others.
@@ -42,9 +38,8 @@ struct request_in_flight {
 
 static LIST_HEAD(in_flight);
 
-// By the clock that timers follow.
 static ktime_t time_of_answer(const struct request_in_flight* request) {
-  return simclock_reading_at(max(request->flushed, request->transferred));
+  return max(request->flushed, request->transferred);
 }
 
 static enum hrtimer_restart answer(struct hrtimer* timer) {
@@ -140,7 +135,7 @@ static void wait_for_room(const struct request_in_flight* request) {
     ktime_t time;
 
     set_current_state(TASK_UNINTERRUPTIBLE);
-    time = simclock_reading_at(max_t(ktime_t, request->flushed, request->drained - LONGEST_QUEUE_NS));
+    time = max_t(ktime_t, request->flushed, request->drained - LONGEST_QUEUE_NS);
     if (now >= time) {
       __set_current_state(TASK_RUNNING);
       return;
@@ -240,7 +235,6 @@ static int __init add_simulated_disk(unsigned int number, char* text) {
   disk->flags |= number > 0 ? GENHD_FL_NO_PART : 0;
   disk->fops = &operations;
   disk->private_data = own;
-  own->device = disk->part0;
   strscpy(disk->disk_name, name);
   set_capacity(disk, sectors);
   return add_disk(disk);

@@ -17,8 +17,7 @@ static void flip_in_cache(struct folio* cached, u64 bit) {
 }
 
 static bool is_raw(struct file* file) {
-  return file && S_ISBLK(file_inode(file)->i_mode) && simclock_disk_of(file_bdev(file))->is_raw &&
-         !simclock_disk_of(file_bdev(file))->is_stacked;
+  return file && S_ISBLK(file_inode(file)->i_mode) && simclock_disk_of(file_bdev(file))->is_raw;
 }
 
 static int flip_raw(struct file* file, u64 bit) {
@@ -106,8 +105,5 @@ long simclock_flip_bit(const struct simclock_flip __user* from) {
     return flip_raw(file, order.bit);
   }
   inode = d_real_inode(file->f_path.dentry);
-  if (inode->i_sb->s_magic != EXT4_SUPER_MAGIC || simclock_disk_of(inode->i_sb->s_bdev)->is_stacked) {
-    return -EXDEV;
-  }
-  return S_ISREG(inode->i_mode) ? flip(inode, order.bit) : -EXDEV;
+  return inode->i_sb->s_magic == EXT4_SUPER_MAGIC && S_ISREG(inode->i_mode) ? flip(inode, order.bit) : -EXDEV;
 }

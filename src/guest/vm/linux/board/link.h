@@ -22,10 +22,9 @@ struct simclock_arrival {
   __u64 due;
   __u64 acts_at;  // The stack may not have it before this.
   __u32 size;     // Of the bytes that follow.
-  __u32 card;
 };
 
-// What the kernel needs to tell when eth0's uplink is full, until the packets that it sends next come to the front.
+// What the kernel needs to tell when the uplink is full, until the packets that it sends next come to the front.
 // Room is counted in packets or in bytes, beyond what one full packet needs.
 struct simclock_uplink {
   __s64 spare_room;

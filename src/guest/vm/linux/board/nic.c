@@ -1,6 +1,5 @@
 // SPDX-License-Identifier: GPL-2.0
-// eth0 and any further cards. Each carries bare IPv4 packets, and stops its queue while its simulated uplink is full.
-// What arrives at any of them is taken in one order.
+// eth0. It carries bare IPv4 packets, and stops its queue while the simulated uplink is full.
 #include <linux/hash.h>
 #include <linux/if_arp.h>
 #include <linux/moduleparam.h>
@@ -11,13 +10,7 @@
 
 #include "board.h"
 
-static struct card {
-  struct net_device* device;
-  struct time_travel_event room;
-} cards[SIMCLOCK_MAX_CARDS];
-static unsigned int card_count = 1;
-core_param(cards, card_count, uint, 0);
-
+static struct net_device* device;
 static struct napi_struct poller;
 // They have no limit, so nothing is lost between the wire and the stack.
 static struct sk_buff_head arrivals;
@@ -27,17 +20,15 @@ unsigned int simclock_mtu = ETH_DATA_LEN;
 core_param(mtu, simclock_mtu, uint, 0);
 
 static void on_packet_due(struct time_travel_event* event) { napi_schedule(&poller); }
-static void on_room(struct time_travel_event* event) {
-  netif_wake_queue(container_of(event, struct card, room)->device);
-}
+static void on_room(struct time_travel_event* event) { netif_wake_queue(device); }
 
 static struct time_travel_event arrival = {.fn = on_packet_due};
 static struct time_travel_event end_of_work = {.fn = on_packet_due};
+static struct time_travel_event room = {.fn = on_room};
 
 struct notes {
   u64 price;
   u64 acts_at;
-  u32 card;
   bool is_in_train;
   bool is_in_own_network;
 };
@@ -58,7 +49,7 @@ static u8 protocol_of(const u8* packet, size_t size) {
 static struct notes* notes_of(struct sk_buff* buffer) { return (struct notes*)buffer->cb; }
 
 // As in real drivers, the rest of a jumbo frame lies in single pages, which are found however fragmented memory is.
-static struct sk_buff* copy_to_buffer(struct net_device* device, const u8* bytes, size_t size, gfp_t how) {
+static struct sk_buff* copy_to_buffer(const u8* bytes, size_t size, gfp_t how) {
   const size_t head = min_t(size_t, size, ETH_DATA_LEN);
   struct sk_buff* buffer = __netdev_alloc_skb(device, head, how);
 
@@ -81,7 +72,7 @@ static struct sk_buff* copy_to_buffer(struct net_device* device, const u8* bytes
 }
 
 static bool queue_arrival(const u8* bytes, size_t size, const struct notes* notes, gfp_t how) {
-  struct sk_buff* buffer = copy_to_buffer(cards[notes->card].device, bytes, size, how | __GFP_NOWARN);
+  struct sk_buff* buffer = copy_to_buffer(bytes, size, how | __GFP_NOWARN);
 
   if (!buffer) {
     return false;
@@ -109,8 +100,7 @@ static struct time_travel_event shortage = {.fn = on_shortage};
 void simclock_nic_receive(const struct simclock_arrival* packet, u64 at) {
   const u8* bytes = (const u8*)(packet + 1);
   const u8 protocol = protocol_of(bytes, packet->size);
-  struct notes notes = {
-      .acts_at = packet->acts_at, .card = packet->card, .is_in_train = simclock_is_in_train(protocol, packet->size)};
+  struct notes notes = {.acts_at = packet->acts_at, .is_in_train = simclock_is_in_train(protocol, packet->size)};
 
   notes.price = simclock_price_packet(simclock_prices.packet_received, protocol, packet->size);
   if (!queue_arrival(bytes, packet->size, &notes, GFP_ATOMIC)) {
@@ -128,8 +118,8 @@ static void begin_work_on_arrivals(void) {
   while ((buffer = skb_dequeue(&arrivals))) {
     struct notes* notes = notes_of(buffer);
 
-    buffer->dev->stats.rx_packets++;
-    buffer->dev->stats.rx_bytes += buffer->len;
+    device->stats.rx_packets++;
+    device->stats.rx_bytes += buffer->len;
     __net_timestamp(buffer);
     if (!notes->is_in_train) {
       simclock_owe(notes->price);
@@ -179,9 +169,9 @@ static void report_undeliverable(struct work_struct* work) {
 
 static DECLARE_WORK(report, report_undeliverable);
 
-void simclock_nic_expect_room(unsigned int card, u64 at) {
-  time_travel_del_event(&cards[card].room);
-  time_travel_add_event_rel(&cards[card].room, at - time_travel_now());
+void simclock_nic_expect_room(u64 at) {
+  time_travel_del_event(&room);
+  time_travel_add_event_rel(&room, at - time_travel_now());
 }
 
 // When the uplink will have room for another, once it has taken this packet. 0 if only the worker can tell.
@@ -210,10 +200,10 @@ static __be32 destination_of(const struct sk_buff* buffer) {
   return is_plain ? header->daddr : 0;
 }
 
-// Returns the worker's kind of reply, though most of eth0's packets need none.
-static u64 hand_over(unsigned int card, const struct sk_buff* buffer) {
+// Returns the worker's kind of reply, though most packets need none.
+static u64 hand_over(const struct sk_buff* buffer) {
   static __be32 known_hosts[1024][2] __simclock_host;  // By their hash, with the later one first.
-  const __be32 to = card == 0 ? destination_of(buffer) : 0;
+  const __be32 to = destination_of(buffer);
   __be32* hosts = known_hosts[hash_32(ntohl(to), ilog2(ARRAY_SIZE(known_hosts)))];
   const bool is_known = to != 0 && (hosts[0] == to || hosts[1] == to);
   u64 room_at = is_known ? add_to_uplink(buffer->len) : 0, outcome = SIMCLOCK_KNOWN_HOST;
@@ -221,7 +211,7 @@ static u64 hand_over(unsigned int card, const struct sk_buff* buffer) {
   if (room_at != 0) {
     simclock_tell(SIMCLOCK_SENT, room_at, buffer->data, buffer->len);
   } else {
-    const struct simclock_reply* reply = &simclock_ask(SIMCLOCK_SEND, card, buffer->data, buffer->len)->reply;
+    const struct simclock_reply* reply = &simclock_ask(SIMCLOCK_SEND, 0, buffer->data, buffer->len)->reply;
 
     room_at = reply->time;
     outcome = reply->kind;
@@ -231,14 +221,14 @@ static u64 hand_over(unsigned int card, const struct sk_buff* buffer) {
     hosts[0] = to;
   }
   if (room_at > time_travel_now()) {
-    netif_stop_queue(cards[card].device);
-    simclock_nic_expect_room(card, room_at);
+    netif_stop_queue(device);
+    simclock_nic_expect_room(room_at);
   }
   return outcome;
 }
 
-static netdev_tx_t transmit(struct sk_buff* buffer, struct net_device* device) {
-  const u64 outcome = hand_over(device->dev_port, buffer);
+static netdev_tx_t transmit(struct sk_buff* buffer, struct net_device* unused) {
+  const u64 outcome = hand_over(buffer);
 
   simclock_owe(simclock_price_packet(simclock_prices.packet_sent, protocol_of(buffer->data, buffer->len), buffer->len));
   device->stats.tx_packets++;
@@ -265,33 +255,16 @@ static void describe(struct net_device* blank) {
   netif_keep_dst(blank);
 }
 
-static int __init add_card(unsigned int number) {
-  char name[IFNAMSIZ];
-  struct net_device* device;
-
-  snprintf(name, sizeof(name), "eth%u", number);
-  device = alloc_netdev(0, name, NET_NAME_PREDICTABLE, describe);
+static int __init add_nic(void) {
+  device = alloc_netdev(0, "eth0", NET_NAME_PREDICTABLE, describe);
   if (!device) {
     return -ENOMEM;
   }
-  device->dev_port = number;
-  cards[number] = (struct card){device, {.fn = on_room}};
-  if (number == 0) {
-    netif_napi_add(device, &poller, poll_arrivals);
-    napi_enable(&poller);
-  }
-  return register_netdev(device);
-}
-
-static int __init add_cards(void) {
-  int error = 0;
-
   skb_queue_head_init(&arrivals);
   skb_queue_head_init(&in_work);
   skb_queue_head_init(&undeliverable);
-  for (unsigned int number = 0; number < card_count && error == 0; ++number) {
-    error = add_card(number);
-  }
-  return error;
+  netif_napi_add(device, &poller, poll_arrivals);
+  napi_enable(&poller);
+  return register_netdev(device);
 }
-device_initcall(add_cards);
+device_initcall(add_nic);

@@ -14,6 +14,7 @@ static u64 compute(u64 ns, bool is_user) {
 }
 
 #define PARTS_IN_A_PICOSECOND ((u64)SIMCLOCK_WORK_PER_CYCLE * SIMCLOCK_NO_CORRECTION)
+#define PARTS_IN_A_NANOSECOND (1000 * PARTS_IN_A_PICOSECOND)
 
 struct simclock_prices simclock_prices;
 bool simclock_counts_programs;
@@ -111,6 +112,5 @@ void simclock_charge_run(const struct simclock_run* run) {
     ask_for_allowance(run);
   }
   thread->unpaid_time += corrected * simclock_prices.cycle;
-  // A nanosecond has a thousand picoseconds, and the speed is in thousandths.
-  pay(&thread->unpaid_time, simclock_prices.speed * PARTS_IN_A_PICOSECOND, true);
+  pay(&thread->unpaid_time, PARTS_IN_A_NANOSECOND, true);
 }

@@ -1,6 +1,6 @@
 // SPDX-License-Identifier: GPL-2.0 OR MIT
 // What a VM's kernel and its worker say to each other. The kernel asks, and stands still until it has the reply.
-// Times are in nanoseconds, and are what the VM's CLOCK_MONOTONIC would read without drift.
+// Times are the VM's own CLOCK_MONOTONIC, in nanoseconds.
 #pragma once
 
 #include <linux/types.h>
@@ -13,14 +13,13 @@ enum {
   SIMCLOCK_ORDER_SIGNAL = 40,  // A real-time one, since those queue.
   SIMCLOCK_MAX_ORDERS = 64,    // That init has yet to obey. The worker keeps the rest.
   SIMCLOCK_MAX_DISKS = 32,
-  SIMCLOCK_MAX_CARDS = 4,
   SIMCLOCK_MAX_PAYLOAD = 32768,
 };
 
 enum simclock_request_kind {
   SIMCLOCK_ADVANCE,  // May the clock move to `time`? The reply is GO, PACKET, ORDER, FINISH, POWER_LOST or SAVE.
-  SIMCLOCK_SEND,     // The payload leaves now by the card `time`. The reply's `time` is when that has room for another.
-  SIMCLOCK_SENT,     // The same with no reply, for a packet by eth0 to a known host. `time` is when it has room.
+  SIMCLOCK_SEND,     // The payload leaves now. The reply's `time` is when the NIC has room for another.
+  SIMCLOCK_SENT,     // The same with no reply, for a packet to a known host. `time` is when it has room.
   SIMCLOCK_CPUID,    // The payload is eax, ebx, ecx and edx, and so is the reply's.
   SIMCLOCK_STDOUT,   // These five get no reply.
   SIMCLOCK_STDERR,
@@ -196,7 +195,6 @@ enum simclock_reply_kind {
 // In picoseconds. While they are 0, programs pay only a flat price for each call.
 struct simclock_prices {
   __u64 cycle;
-  __u64 speed;  // Of programs' own code, in thousandths of the usual.
   __u64 clock_read;
   __u64 byte_copied;
   __u64 cold_byte_copied;
@@ -208,22 +206,15 @@ struct simclock_prices {
   __u64 longest_flood, flood_for_a_gap;  // As in a process guest's scheduler. The second is a ratio.
 };
 
-// At `since` CLOCK_MONOTONIC has that reading, and from then on it gains so many parts in a billion.
-struct simclock_drift {
-  __u64 since, reading;
-  __s64 ppb;
-};
-
 struct simclock_reply {
   __u64 kind;
-  __u64 time;                         // Where the clock now stands. It is later than was asked only after a pause.
-  __u64 free_until;                   // The clock may move to any earlier instant without asking.
-  __u64 holds_programs;               // Init has orders to obey first.
-  __u64 counts_programs;              // They run as translations, and not in place.
-  __u64 writeback;                    // Everything is synced this long after the oldest unsynced write. 0 for never.
-  __u64 room_at[SIMCLOCK_MAX_CARDS];  // If not 0, that full uplink has changed, and will have room then instead.
-  __u64 has_disk_changed;             // Ask DISK_RETIME at once about each instant that the disk has given.
-  __u64 has_seeks;                    // So the rest of the request is not to wait for others' turns.
-  struct simclock_drift drift;        // From now on.
-  struct simclock_prices prices;      // From now on.
+  __u64 time;                     // Where the clock now stands. It is later than was asked only after a pause.
+  __u64 free_until;               // The clock may move to any earlier instant without asking.
+  __u64 holds_programs;           // Init has orders to obey first.
+  __u64 counts_programs;          // They run as translations, and not in place.
+  __u64 writeback;                // Everything is synced this long after the oldest unsynced write. 0 for never.
+  __u64 room_at;                  // If not 0, the full uplink has changed, and will have room then instead.
+  __u64 has_disk_changed;         // Ask DISK_RETIME at once about each instant that the disk has given.
+  __u64 has_seeks;                // So the rest of the request is not to wait for others' turns.
+  struct simclock_prices prices;  // From now on.
 };

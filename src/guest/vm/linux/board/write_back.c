@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: GPL-2.0
 // The scenario's `disk.writeback`. Linux's own write-back only begins after 30 s, on timers that may be seconds late.
-#include <linux/blkdev.h>
 #include <linux/sched/signal.h>
+#include <linux/syscalls.h>
 #include <linux/time-internal.h>
 #include <linux/workqueue.h>
 
@@ -10,18 +10,7 @@
 static u64 delay;
 static u64 oldest_write;  // 0 if a sync has begun since the last.
 
-// Not what the guest has mounted, since a store that is down would hold up the rest.
-static void sync_all(struct work_struct* work) {
-  simclock_note_sync_of_all();
-  for (const struct simclock_disk* disk = simclock_disks; disk < simclock_disks + SIMCLOCK_MAX_DISKS; ++disk) {
-    if (disk->file_system) {
-      guard(rwsem_read)(&disk->file_system->s_umount);
-      sync_filesystem(disk->file_system);
-    } else if (disk->device) {
-      sync_blockdev(disk->device);
-    }
-  }
-}
+static void sync_all(struct work_struct* work) { ksys_sync(); }
 
 static DECLARE_WORK(sync, sync_all);
 
