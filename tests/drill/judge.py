@@ -45,10 +45,6 @@ class Call(NamedTuple):
     value: int  # Negative if there was no answer.
 
 
-def guest_of(card: str) -> str:
-    return card.partition(".")[0]
-
-
 class Judge:
     def __init__(self, record: Record) -> None:
         self.record, self.plan = record, record.plan
@@ -65,7 +61,6 @@ class Judge:
             self._check_outages()
             self._check_stores()
             self._check_verdicts()
-            self._check_extras()
 
     def _expect(self, promise: Promise, holds: object, *detail: object) -> None:
         self.checks[promise] += 1
@@ -146,7 +141,7 @@ class Judge:
 
         with (self.record.hurt / "trace.csv").open() as trace:
             for row in csv.DictReader(trace):
-                sent, ends, fate = int(row["sent_ns"]), {guest_of(row["src"]), guest_of(row["dst"])}, row["fate"]
+                sent, ends, fate = int(row["sent_ns"]), {row["src"], row["dst"]}, row["fate"]
                 has_port = {int(row["src_port"]), int(row["dst_port"])} & set(CUT_PORTS)
                 is_named = has_port and all(ends & set(side) for side in SIDES)
                 fates[fate] += 1
@@ -181,13 +176,6 @@ class Judge:
             has_passed, has_completed = summary.get("verdict") == "passed", summary.get("status") == "completed"
             self._expect(Promise.VERDICT, has_passed == has_completed, summary.get("verdict"), summary.get("status"))
 
-    def _check_extras(self) -> None:
-        for path in self.record.hurt.glob("guests/hoard*/stdout"):
-            sums = re.findall(r"held (\d+) (\d+)\n", path.read_text())
-            self._expect(Promise.STATE, len(sums) >= self.plan.seconds, path.parent.name, "has said too little")
-            for then, now in sums:
-                self._expect(Promise.STATE, then == now, path.parent.name, then, now)
-
     def _check_clients(self) -> None:
         counters: dict[tuple[str, str], list[Call]] = defaultdict(list)
         for path in sorted(self.record.hurt.glob("guests/client*/stdout")):
@@ -203,9 +191,7 @@ class Judge:
                     self._expect(Promise.STATE, SENT_FILE[int(line[3])] == int(line[4]), *where)
                 elif what == "answer":
                     server, key, increments = before[3:]
-                    counters[guest_of(server), key].append(
-                        Call(int(before[0]), int(line[0]), increments == "1", int(line[3]))
-                    )
+                    counters[server, key].append(Call(int(before[0]), int(line[0]), increments == "1", int(line[3])))
         self._expect(Promise.ANSWERS, len({server for server, _ in counters}) == 2, "a server was never reached")
         for name, calls in counters.items():
             self._check_counter(name, calls)

@@ -14,8 +14,6 @@ STORES_FILES = ["/wal/counter", "/log/counter", "/dev/sdb"]
 # Only these ports are cut between these sides. The stores use port 7001 too.
 SIDES, CUT_PORTS = [["store0", "client0"], ["store1", "redis0"]], [6379, 7000]
 OUTAGE_MS = 1000
-# Of a plan with extras.
-CARD, SAVED_AT_MS = "back", 1500
 # Virtual ones. A step that waits for more to be saved may use more than its half.
 SECONDS_PER_STEP = 12
 WEIGHTS_OF_STEPS = {
@@ -51,7 +49,6 @@ class Plan:
     sync_microseconds: int
     steps: list[str]
     has_real_disks: bool = False
-    has_extras: bool = False  # Second cards, drawn and aimed faults, and a saved state.
     clients: int = 4
     sites: int = 6  # They hang on one hub. Guests that share one make a run very slow if they are parted.
 
@@ -92,7 +89,7 @@ def outages_of(plan: Plan) -> Outages:
     return Outages(router, partition, rack)
 
 
-def scenario_of(plan: Plan, client: Path, store: Path, hoard: Path, sent_file: Path) -> dict[str, Any]:
+def scenario_of(plan: Plan, client: Path, store: Path, sent_file: Path) -> dict[str, Any]:
     dice = Random(plan.seed)
     sites = [f"site{number}" for number in range(plan.sites)]
     servers = ["redis0", "redis1"]
@@ -147,7 +144,7 @@ def scenario_of(plan: Plan, client: Path, store: Path, hoard: Path, sent_file: P
     ]
     routers = [*sites, "shelf"]
     links = [{"between": ["hub", each], "latency": f"{SITE_LATENCY_MS}ms", "bandwidth": "1Gbps"} for each in routers]
-    scenario = {
+    return {
         "duration": f"{plan.seconds}s",
         "seed": plan.seed,
         "window": f"{plan.window_ns}ns",
@@ -157,29 +154,3 @@ def scenario_of(plan: Plan, client: Path, store: Path, hoard: Path, sent_file: P
         "metrics": {"found": {"from": STORES, "match": " found ", "reduce": "count"}},
         "checks": {"recovered": {"metric": "found", "at_least": len(STORES) * len(STORES_FILES)}},
     }
-    if plan.has_extras:
-        _add_extras(scenario, hoard, kinds[plan.guests])
-    return scenario
-
-
-def _add_extras(scenario: dict[str, Any], hoard: Path, kind: dict[str, Any]) -> None:
-    """Clients reach each server by both of its cards. No drawn fault cuts a link, since the judge knows all cuts."""
-    guests = scenario["guests"]
-    for group in "redis", "client":
-        guests[group]["cards"] = {CARD: {}}
-    guests["client"]["run"] += [f"redis0.{CARD}", f"redis1.{CARD}"]
-    guests["hoard"] = {
-        "count": 2,
-        "run": ["/usr/bin/python3", "hoard.py"],
-        "at": ["site0", "site3"],
-        "expect": "running",
-        "files": {"hoard.py": str(hoard)},
-        "members": {"hoard1": kind},
-    }
-    kinds = ["crash", "kill", "pause", "hold", "loss", "latency", "slow_cpu", "slow_disk", "stall"]
-    scenario["faults"] = {"among": "redis", "kinds": kinds, "from": f"{SAVED_AT_MS + 200}ms"}
-    scenario["events"] += [
-        {"at": "3s", "upon": {"call": ["fdatasync"], "nth": "1..200", "by": "redis0"}, "kill": "self", "for": "300ms"},
-        {"at": "5s", "upon": {"packet": "received", "nth": "1..300", "by": "redis0"}, "hold": "200ms"},
-        {"at": "9s", "reseed": 7},
-    ]

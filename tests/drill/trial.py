@@ -15,7 +15,7 @@ from random import Random
 from drill.desk import SECOND, Desk, GiveUp
 from drill.faults import FAULTS, LOSSY_FAULTS, inflict
 from drill.machines import BUILD, ROOT, SIMCLOCK, Command, Machine, cut, prepare_namespaces, shell
-from drill.plan import SAVED_AT_MS, SECONDS_PER_STEP, SENT_FILE, scenario_of
+from drill.plan import SECONDS_PER_STEP, SENT_FILE, scenario_of
 from drill.record import Record
 
 HOST_TIMEOUT = 3
@@ -243,21 +243,14 @@ class Trial:
         desk, scenario = self.desk, ROOT / "scenario.yaml"
         client, store = (Path(shutil.copy(BUILD / f"tests/drill/drill_{name}", ROOT)) for name in ["client", "store"])
         (ROOT / "sent.bin").write_bytes(SENT_FILE)
-        hoard = Path(shutil.copy(Path(__file__).with_name("hoard.py"), ROOT))
-        scenario.write_text(json.dumps(scenario_of(self.plan, client, store, hoard, ROOT / "sent.bin")))
+        scenario.write_text(json.dumps(scenario_of(self.plan, client, store, ROOT / "sent.bin")))
         if self.plan.guests != "measured":
             desk.finish(desk.machine.start("run", scenario, "--cores", 1, "--out", ROOT / "calm"), 0)
             keep_results(ROOT / "calm", self.record.calm)
-        flags = ["--placement", self.plan.placement, "--cores", 1, "--host-timeout", f"{HOST_TIMEOUT}s"]
-        flags += ["--checkpoint-every", "1s", "--cluster", desk.cluster_file()]
-        has_state = self.plan.has_extras and self.plan.guests != "measured"
-        if has_state:
-            state = ROOT / "state"
-            desk.finish(desk.machine.start("run", scenario, *flags, "--until", f"{SAVED_AT_MS}ms", "--save", state), 0)
-            flags += ["--from", state]
-            desk.move_gate(SAVED_AT_MS * 10**6)
         desk.keep_watch()
-        desk.coordinate("run", scenario, "--out", desk.folder, *flags)
+        flags = ["--placement", self.plan.placement, "--cores", 1, "--host-timeout", f"{HOST_TIMEOUT}s"]
+        flags += ["--checkpoint-every", "1s"]
+        desk.coordinate("run", scenario, "--cluster", desk.cluster_file(), "--out", desk.folder, *flags)
         desk.await_that(desk.summary)
         desk.run_id = desk.summary().get("run", "")
         desk.settle()

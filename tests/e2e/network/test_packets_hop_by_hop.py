@@ -29,18 +29,9 @@ def check_against_the_model(simclock, drawn, run):
     lines = [(int(row[0].replace(".", "")), row[1], row[3]) for row in rows if row[2] == "stdout"]
     trace, hops = run.trace(), run.trace(format="hops")
     # Only the hops are in the order in which a guest wrote the packets of one instant.
-    packets = [
-        Packet(hop["sent_ns"], hop["from"], hop["dst"] + hop["from"].removeprefix(hop["src"]), hop["bytes"])
-        for hop in hops
-        if hop["hop"] == 0
-    ]
+    packets = [Packet(hop["sent_ns"], hop["src"], hop["dst"], hop["bytes"]) for hop in hops if hop["hop"] == 0]
     assert len(packets) > 100
     drawn.foretell(packets, lines)
-    assert any(packet.source in drawn.cards for packet in packets) == bool(drawn.cards)
-    for packet in packets:
-        packet.source, packet.destination = packet.source.removesuffix(".back"), packet.destination.removesuffix(
-            ".back"
-        )
     foretold = Counter(
         (*astuple(packet)[:5], packet.arrival if packet.fate == "delivered" else "") for packet in packets
     )
@@ -73,17 +64,9 @@ def check_peak_waits(simclock, run):
     assert any(shown.values()) and shown == {port: longest[port] for port in shown}
 
 
-def seeds(count):
-    """And a quarter as many more, whose guests have second cards."""
-    return pytest.mark.parametrize(
-        "seed, has_cards",
-        [(seed, False) for seed in range(count)] + [(seed, True) for seed in range(1, 1 + count // 4)],
-    )
-
-
-@seeds(NETWORKS)
-def test_process_guests_on_any_number_of_hosts(simclock, bursts, seed, has_cards):
-    drawn = DrawnNetwork(seed, has_cards=has_cards)
+@pytest.mark.parametrize("seed", range(NETWORKS))
+def test_process_guests_on_any_number_of_hosts(simclock, bursts, seed):
+    drawn = DrawnNetwork(seed)
     alone = simclock.run(drawn.scenario(bursts), cores=1)
     check_against_the_model(simclock, drawn, alone)
     spread = simclock.run(drawn.scenario(bursts), hosts=(2, 3, 5)[seed % 3], cores=1)
@@ -93,31 +76,24 @@ def test_process_guests_on_any_number_of_hosts(simclock, bursts, seed, has_cards
 
 
 @pytest.mark.usefixtures("vm_kernel")
-@seeds(NETWORKS // 8)
-def test_vms(simclock, bursts, seed, has_cards):
-    drawn = DrawnNetwork(10_000 + seed, vms=3, has_cards=has_cards)
+@pytest.mark.parametrize("seed", range(NETWORKS // 8))
+def test_vms(simclock, bursts, seed):
+    drawn = DrawnNetwork(10_000 + seed, vms=3)
     check_against_the_model(simclock, drawn, simclock.run(drawn.scenario(bursts), hosts=1 + seed % 2, cores=1))
 
 
-@pytest.mark.usefixtures("vm_kernel")
-def test_a_recovery_changes_nothing_for_vms_with_cards(simclock, bursts):
-    scenario = DrawnNetwork(30_000, vms=3, has_cards=True).scenario(bursts)
-    plain = simclock.run(scenario, cores=1)
-    assert simclock.check_crash_changes_nothing(scenario, plain).trace() == plain.trace()
-
-
-@seeds(NETWORKS // 8)
-def test_a_recovery_changes_nothing(simclock, bursts, seed, has_cards):
-    scenario = DrawnNetwork(20_000 + seed, has_cards=has_cards).scenario(bursts)
+@pytest.mark.parametrize("seed", range(NETWORKS // 8))
+def test_a_recovery_changes_nothing(simclock, bursts, seed):
+    scenario = DrawnNetwork(20_000 + seed).scenario(bursts)
     plain = simclock.run(scenario, cores=1)
     crashed = simclock.check_crash_changes_nothing(scenario, plain)
     assert crashed.trace() == plain.trace()
     check_peak_waits(simclock, crashed)
 
 
-@seeds(NETWORKS // 4)
-def test_a_run_from_a_state_that_was_saved_under_other_events(simclock, bursts, seed, has_cards):
-    drawn = DrawnNetwork(30_000 + seed, has_cards=has_cards)
+@pytest.mark.parametrize("seed", range(NETWORKS // 4))
+def test_a_run_from_a_state_that_was_saved_under_other_events(simclock, bursts, seed):
+    drawn = DrawnNetwork(30_000 + seed)
     full = drawn.scenario(bursts)
     drawn.events = [
         event for event in drawn.events if event["word"] or not event["guest"] or event["time"] < 8 * 10**8

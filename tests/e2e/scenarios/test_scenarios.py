@@ -128,7 +128,7 @@ def test_the_schema_has_just_the_keys_that_the_reader_knows(simclock):
     beside = {"units": {"file": "g.gml"}, "link": {"fat_tree": 2}, "set": {"link": ["a", "b"]}}
     beside |= {"guest": {"set": {"cpu": {"speed": 1}}}, "signal": {"with": "HUP"}}
     beside |= {"exec": {"command": "true"}, "corrupt": {"files": "*"}, "by": {"printed": "x"}}
-    beside |= {"router": {"set": {"down": True}}, "upon": {"crash": "self"}}
+    beside |= {"router": {"set": {"down": True}}}
     objects = list(keyed_objects(SCHEMA))
     assert len(objects) > 25
     for path, keys in objects:
@@ -137,8 +137,6 @@ def test_the_schema_has_just_the_keys_that_the_reader_knows(simclock):
             neighbours = beside.get(step, {}) if depth > 1 or path[0] == "events" else {}
             if step == "set" and (len(path) > depth + 1 or "disk" in keys):
                 neighbours = {"guest": "g"}
-            if step == "by" and "upon" in path:
-                neighbours = {"call": "any"}
             value = [value, value] if step == 0 else {step: value, **neighbours}
             if step != 0 and depth == (2 if path[1:2] == (0,) else 1) and path[0] == "events":
                 value |= {"kill": "g"} if step == "when" else {"at": "1s"}

@@ -27,7 +27,7 @@ def uplink_of(access):
 
 
 class DrawnNetwork:
-    def __init__(self, seed, vms=0, has_cards=False):
+    def __init__(self, seed, vms=0):
         chance = self.chance = random.Random(seed)
         self.seed, self.vms = seed, vms
         self.reconverge = chance.choice([0, 3 * MS, 50 * MS, 200 * MS])
@@ -40,23 +40,7 @@ class DrawnNetwork:
             f"g{index}": (chance.choice(self.routers), {**self.draw_link(), "upload": self.draw_bandwidth()})
             for index in range(chance.randint(3, 6))
         }
-        self.cards = self.draw_cards() if has_cards else {}
         self.events = [self.draw_event(is_cued=index < 3 and seed % 4 > 0) for index in range(chance.randint(5, 12))]
-
-    def draw_cards(self):
-        """For the first few guests, on the same routers or on a network apart."""
-        chance, routers = self.chance, self.routers
-        if chance.random() < 0.6:
-            routers = [f"s{index}" for index in range(chance.randint(1, 4))]
-            self.routers = self.routers + routers
-            self.links |= {pair: self.draw_link() for pair in itertools.combinations(routers, 2)}
-        return {
-            f"{name}.back": (chance.choice(routers), {**self.draw_link(), "upload": self.draw_bandwidth()})
-            for name in list(self.guests)[: chance.randint(2, len(self.guests))]
-        }
-
-    def cards_of(self, guest):
-        return [name for name in (guest, f"{guest}.back") if name in self.guests | self.cards]
 
     def draw_bandwidth(self):
         return self.chance.choice([1_000_000, 3_333_333, 10_000_000, 10_000_000, 1_000_000_000])
@@ -96,7 +80,6 @@ class DrawnNetwork:
         event["set"] = self.draw_settings()
         if event["action"] == "guest" and "bandwidth" in event["set"]:
             event["set"]["upload"] = chance.choice([event["set"]["bandwidth"], self.draw_bandwidth()])
-        event["is_of_card"] = f"{event['guest']}.back" in self.cards and chance.random() < 0.7
         return event
 
     def written_event(self, event):
@@ -111,8 +94,6 @@ class DrawnNetwork:
             written["one_way"] = event["one_way"]
         if action in ("link", "guest"):
             written["set"] = as_written(event["set"]) if action == "link" else {"access": as_written(event["set"])}
-        if action == "guest" and event["is_of_card"]:
-            written["set"] = {"cards": {"back": written["set"]}}
         return written if event["for"] == NEVER else {**written, "for": f"{event['for']}ns"}
 
     def scenario(self, program):
@@ -120,21 +101,13 @@ class DrawnNetwork:
             name: {
                 "at": router,
                 "access": as_written(access),
-                "run": [
-                    str(program),
-                    str(self.seed * 10 + index),
-                    str(index),
-                    str(len(self.guests)),
-                    str(len(self.cards)),
-                ],
+                "run": [str(program), str(self.seed * 10 + index), str(index), str(len(self.guests))],
                 "expect": "any",
                 "cpu": "free",
                 **({"kind": "vm", "memory": "64MiB"} if index < self.vms else {}),
             }
             for index, (name, (router, access)) in enumerate(self.guests.items())
         }
-        for name, (router, access) in self.cards.items():
-            guests[name.removesuffix(".back")]["cards"] = {"back": {"at": router, "access": as_written(access)}}
         links = [{"between": list(ends), **as_written(settings)} for ends, settings in self.links.items()]
         return {
             "duration": f"{DURATION}ns",
@@ -160,7 +133,7 @@ class DrawnNetwork:
         network = Network(self.reconverge, DURATION)
         for (a, b), settings in self.links.items():
             network.add_link(a, b, settings, settings)
-        for name, (router, access) in (self.guests | self.cards).items():
+        for name, (router, access) in self.guests.items():
             network.add_guest(name, router, uplink_of(access), access)
         for event, start, guest in happenings:
             end = start + event["for"]
@@ -168,15 +141,13 @@ class DrawnNetwork:
                 for ends in [event["link"], event["link"][::-1]][: 2 - event["one_way"]]:
                     network.change(start, end, ends, event["set"])
             elif event["action"] == "guest":
-                card = f"{guest}.back" if event["is_of_card"] else guest
-                network.change(start, end, (card, network.router_of[card]), uplink_of(event["set"]))
-                network.change(start, end, (network.router_of[card], card), event["set"])
+                network.change(start, end, (guest, network.router_of[guest]), uplink_of(event["set"]))
+                network.change(start, end, (network.router_of[guest], guest), event["set"])
             elif event["action"] == "partition":
-                pairs = set(itertools.product(self.cards_of(guest), sum(map(self.cards_of, event["others"]), [])))
+                pairs = set(itertools.product([guest], event["others"]))
                 network.part(start, end, pairs if event["one_way"] else pairs | {pair[::-1] for pair in pairs})
             elif event["action"] == "kill":
-                for card in self.cards_of(guest):
-                    network.kill(start, card)
+                network.kill(start, guest)
         return network
 
     def foretell(self, packets, lines):
@@ -186,8 +157,7 @@ class DrawnNetwork:
         self.network.run(packets)
         spans = defaultdict(list)
         for event, start, guest in happenings:
-            for card in self.cards_of(guest):
-                spans[event["action"], card].append((start, start + event["for"]))
+            spans[event["action"], guest].append((start, start + event["for"]))
         for packet in (packet for packet in packets if packet.fate == "arrived"):
             due = taken = packet.arrival + -packet.arrival % (self.window or 1)
             for start, end in sorted(spans["pause", packet.destination]):

@@ -182,7 +182,7 @@ print(time.monotonic() > 101, buffer[1:4].decode())
 def test_busy_vms_leave_a_host_that_is_drained(simclock, monkeypatch):
     monkeypatch.setenv("SIMCLOCK_DOUBT_PAGES", "1")
     scenario = BUSY | {
-        "events": [*BUSY["events"], {"at": "300ms", "guest": "files", "set": {"clock": {"drift": "3%"}}}]
+        "events": [*BUSY["events"], {"at": "300ms", "guest": "files", "set": {"clock": {"offset": "3s"}}}]
     }
     plain = simclock.start(scenario, cores=1)
     with simclock.held_at(1.1):

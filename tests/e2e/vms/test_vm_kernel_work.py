@@ -144,15 +144,3 @@ def test_every_ping_of_a_flood_is_answered(simclock, kind):
         "client": {"run": "ping -fq -c 3000 -l 30 -s 2000 server", "start": "100ms", "cpu": "free", "user": "root"},
     }
     assert "3000 received" in simclock.run({"duration": "5s", "guests": guests}).stdout("client")
-
-
-@pytest.mark.parametrize("setting", ["speed", "profile", "event"])
-def test_slower_cores_slow_a_vm_as_they_do_a_process_guest(simclock, setting):
-    (simclock.folder / "slow.yaml").write_text("cycle: 1ns\n")
-    cpu = {"speed": {"speed": 0.25}, "profile": {"profile": "slow.yaml"}, "event": {}}[setting]
-    script = "time.sleep(0.3); began = time.monotonic(); sum(range(10**6)); print(time.monotonic() - began)"
-    guests = {kind: python(script, kind, cpu=cpu) for kind in ("vm", "process")} | {"usual": python(script, "process")}
-    events = [{"at": "250ms", "guest": ["vm", "process"], "set": {"cpu": {"speed": 0.25}}}] * (setting == "event")
-    run = simclock.run({"duration": "9s", "guests": guests, "events": events})
-    assert float(run.stdout("vm")) == pytest.approx(float(run.stdout("process")), rel=0.15)
-    assert float(run.stdout("vm")) > 2 * float(run.stdout("usual"))

@@ -42,7 +42,6 @@ def test_an_event_that_sets_it_holds_for_earlier_writes(simclock, event, left):
     assert left_by_kill(simclock, "echo new 1<>file", "39.1s", [{**SET, **event}], sysctl=sysctl) == [left]
 
 
-@pytest.mark.parametrize("change", ["echo new 1<>file", "echo new >other; sync; mv other file"])
-@pytest.mark.parametrize("writeback, left", [("0s", "new"), ("200ms", "new"), ("900ms", "old")])
-def test_a_short_one_saves_names_as_well_as_bytes(simclock, change, writeback, left):
-    assert left_by_kill(simclock, f"sleep 1; {change}", "1.5s", disk={"writeback": writeback}) == [left]
+def test_it_counts_from_the_change_of_a_name_too(simclock):
+    script = "sleep 1; mv file other; mv other file; sleep 19; echo new 1<>file"
+    assert left_by_kill(simclock, script, "31.2s", disk={"writeback": "30s"}) == ["new"]

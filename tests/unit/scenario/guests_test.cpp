@@ -90,6 +90,7 @@ TEST(Guests, CpuTakesAModelCoresAndASpeed) {
   EXPECT_THAT(Folder().error(with("cpu: {speed: 3GHz}")), HasSubstr("cpu.speed: '3GHz' is not a speed"));
   EXPECT_THAT(Folder().error(with("cpu: {speed: 0}")), HasSubstr("from 0.001 to 1000"));
   EXPECT_THAT(Folder().error(with("kind: vm, cpu: {cores: 2}")), HasSubstr("cpu.cores: a guest of kind: vm has one"));
+  EXPECT_THAT(Folder().error(with("kind: vm, cpu: {speed: 2}")), HasSubstr("cpu.speed: a guest of kind: vm has only"));
 }
 
 TEST(Guests, VirtualMachinesRefuseWhatTheyCannotHonour) {
@@ -100,6 +101,10 @@ TEST(Guests, VirtualMachinesRefuseWhatTheyCannotHonour) {
   EXPECT_EQ(Folder().load(vm("cpu: free")).guests.at(0).memory_bytes, 512U << 20);
   EXPECT_EQ(Folder().load(vm("cpu: free")).guests.at(0).disk.size, uint64_t{16} << 30);
   EXPECT_THAT(Folder().error(vm("disk: {failed_sync: dirty}")), HasSubstr("failed_sync"));
+  EXPECT_THAT(Folder().error(vm("disk: {writeback: 100ms}")), HasSubstr("vm.dirty_expire_centisecs"));
+  EXPECT_THAT(
+      Folder().error(vm("disk: {writeback: 30s}", "events: [{at: 1s, guest: g, set: {disk: {writeback: 1s}}}]")),
+      HasSubstr("vm.dirty_expire_centisecs"));
   EXPECT_THAT(Folder().error(vm("disk: {size: 2TiB}")), HasSubstr("at most 1TiB"));
   EXPECT_THAT(Folder().error(vm("cpu: free", "epoch: 1970-01-01")), HasSubstr("cannot set its clock"));
   EXPECT_THAT(Folder().error(vm("clock: {offset: -1ns}", "epoch: 1970-01-01T00:01:40Z")), HasSubstr("set its clock"));
