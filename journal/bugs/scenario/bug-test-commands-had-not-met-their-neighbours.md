@@ -1,5 +1,7 @@
 # Test commands had not met their neighbours
 
+**Test commands were taken out before 0.16.0.** Commit 299ab9cb has the code.
+
 They were built beside `judge` and the assertions of VMs, and tested alone. No release had these bugs. A model that had not written the code found them by reading it and by trying odd input.
 
 | Showed as | Cause | Fix |

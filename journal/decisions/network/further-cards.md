@@ -1,5 +1,7 @@
 # Further cards
 
+**Further cards were taken out before 0.16.0.** Commit 299ab9cb has the code.
+
 ## Problem
 A guest had one link, so the usual cure for repair traffic, a network of its own, could not be tried. Guests, their access ports and their places in the routes all had one number.
 

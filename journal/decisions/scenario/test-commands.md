@@ -1,5 +1,7 @@
 # Running Antithesis's test commands
 
+**Test commands were taken out before 0.16.0.** Commit 299ab9cb has the code.
+
 ## Problem
 Six of eleven public set-ups keep their workload in `/opt/antithesis/test/v1`. simclock started their containers, ran none of it, and could pass.
 The rules are Antithesis's published reference for test commands, and its page on pausing faults.

@@ -1,5 +1,7 @@
 # Drawing faults, and aiming them
 
+**Drawn and aimed faults were taken out before 0.16.0.** Commit 299ab9cb has the code.
+
 ## Problem
 With hand-written faults, planted bugs that need a narrow window took 420 to over 2,000 runs. The target was 100 runs on three of four, 500 on each, with no hint, and no more CPU time than by hand for four real bugs.
 

@@ -1,5 +1,7 @@
 # Stopping a thread at any instruction
 
+**Stopping threads at any instruction was taken out before 0.16.0.** Commit 299ab9cb has the code.
+
 ## Problem
 Translated code stops only at returns, indirect jumps and backward jumps. Two threads on two cores each did `n = n + 1` ten million times, and lost no update. Linux lost about 4.5 million here.
 A race whose window is a few instructions could be found only by slowing the CPU, and only if a stopping point lay in it.
