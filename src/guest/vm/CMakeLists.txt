@@ -17,6 +17,8 @@ add_dependencies(simclock_vm simclock-vm-init)
 
 # The kernel's recipe lies beside the programs, and its hash names the cached kernel.
 file(GLOB_RECURSE recipe CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/linux linux/*)
+# Every file there is compiled, so none may stay from an earlier recipe.
+file(REMOVE_RECURSE ${PROJECT_BINARY_DIR}/share/simclock/vm-kernel)
 foreach(file ${recipe})
   configure_file(linux/${file} ${PROJECT_BINARY_DIR}/share/simclock/vm-kernel/${file} COPYONLY)
   file(SHA256 ${CMAKE_CURRENT_SOURCE_DIR}/linux/${file} hash)
