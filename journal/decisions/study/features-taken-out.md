@@ -38,7 +38,7 @@ These commits removed those:
 | `cpu.stalls`, and lost updates between two cores | [stopping-threads](../search/stopping-threads.md) |
 | Antithesis's test commands | [test-commands](../scenario/test-commands.md) |
 | `cards` | [further-cards](../network/further-cards.md) |
-| VMs' further file systems, assertions, `cpu.speed`, `cpu.profile`, `clock.drift` and short `disk.writeback` | [checkpoints-of-vms](../vm/checkpoints-of-vms.md) |
+| VMs' further file systems, `cpu.speed`, `cpu.profile`, `clock.drift` and short `disk.writeback` | [checkpoints-of-vms](../vm/checkpoints-of-vms.md) |
 
 These commits removed those:
 
@@ -51,8 +51,9 @@ These commits removed those:
 ## What stayed, though a user can notice it
 
 - VMs have checkpoints, since the promise of recovery needs them. So `--save` no longer refuses a VM.
+- An `antithesis` check may name a VM, which 0.15.0 refused. That needs no new key, and a store in a VM can then be judged by its assertions.
 - `--from` accepts other arguments for a command that starts after the saved instant. A study's shared warm-ups use the same rule, and they are speed work.
 - A study's plot joins no seeds with a line. That fix had come with the means, and was written again for the medians.
 
 ## What it costs
-A shrunk failure is as fragile as in 0.15.0, and a new metric again needs a new run.
+A shrunk failure is as fragile as in 0.15.0, and a new metric again needs a new run. Two cores again lose no update of `n = n + 1`, which [mended no reported wrong answer](../search/stopping-threads.md) and changed digests.

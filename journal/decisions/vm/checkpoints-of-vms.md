@@ -1,5 +1,7 @@
 # Checkpoints of VMs
 
+**VMs' further file systems, speeds, profiles, drift and short write-back were taken out before 0.16.0.** Commit 299ab9cb has the code. The checkpoints stay.
+
 ## The problem
 
 A VM's checkpoint was every packet that it had received, and a restore ran it again from its first boot. A lost host or a move 113 s into a run stopped the clock for 40 s, and that grew without end.
