@@ -78,12 +78,8 @@ void read_asserting_guests(const Field& entry, const GuestList& guest_list, Chec
   check.kind = Check::Kind::kAssertions;
   for (const Field& item : entry.items_of("antithesis")) {
     for (const GuestId id : item.as([&](const std::string& name) { return guest_list.named(name); })) {
-      Guest& guest = guest_list.guests()[id];
-      if (guest.kind == GuestKind::kVm) {
-        item.fail(guest.name + " is of kind: vm, and only process guests can report assertions");
-      }
       check.guests.push_back(id);
-      guest.reports_assertions = true;
+      guest_list.guests()[id].reports_assertions = true;
     }
   }
 }
