@@ -122,7 +122,7 @@ void EpochDriver::announce_when_logged() {
   }
   is_announced_ = true;
   team_.io.publish(ledger);
-  if (round_ && round_->written() && round_->id() == ledger.checkpoint) {
+  if (round_ && is_committing_checkpoint()) {
     end_round(round_->cost(committer_.proposed_at()), committer_.proposed_at());
   }
   review_backlog();

@@ -83,6 +83,7 @@ class EpochDriver {
   [[nodiscard]] const Move::Destination* destination() const { return move_ ? &move_->destination() : nullptr; }
   // Unless the workers are about to stand still. The wish stays.
   void drop_move();
+  void forgo_move() { wish_ = Wish::kNone; }
   // The workers wait there, so that another plan can take over with nothing to repeat.
   void stay_at_next_checkpoint() { stays_ = true; }
   [[nodiscard]] bool stays_at_checkpoint() const { return roll_call_.stays_at() == proposal().ledger.checkpoint.at; }
@@ -137,6 +138,9 @@ class EpochDriver {
   }
   [[nodiscard]] bool checkpointing() const { return round_.has_value(); }
   [[nodiscard]] bool writing_checkpoint() const { return round_ && !round_->written(); }
+  [[nodiscard]] bool is_committing_checkpoint() const {
+    return round_ && round_->written() && round_->id() == proposal().ledger.checkpoint;
+  }
   // Checkpoints that were committed or called off.
   [[nodiscard]] uint64_t rounds_over() const { return rounds_over_; }
   // The host that had no room for the last of them.

@@ -16,6 +16,17 @@ const Verdict kSuperseded{Verdict::Kind::kSuperseded, "another coordinator has t
 constexpr Duration kRestWhileKeptOut = 2s;
 constexpr Duration kTimeToCallAgain = 1s;
 
+bool seats_alike(const engine::Plan& one, const engine::Plan& other) {
+  const auto seats_of = [](const engine::Plan& plan) {
+    std::multiset<std::pair<HostId, std::set<GuestId>>> seats;
+    for (const engine::WorkerSummary& worker : plan.workers) {
+      seats.insert({worker.host, {worker.guests.begin(), worker.guests.end()}});
+    }
+    return seats;
+  };
+  return seats_of(one) == seats_of(other);
+}
+
 }  // namespace
 
 void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
@@ -476,6 +487,23 @@ void Leader::replan() {
   }
 }
 
+bool Leader::can_move() const {
+  return driver_ && !verdict_ && !rehearsal_ && !is_interrupted() && driver_->is_settled() && !driver_->is_moving();
+}
+
+bool Leader::move_if(const std::function<bool(const engine::Plan&)>& is_worth_it) {
+  EpochDriver& driver = driver_.value();
+  driver.drop_move();
+  engine::Plan plan = io_.plan_ahead(driver.team().members, driver.proposal().manifest);
+  if (!is_worth_it(plan)) {
+    io_.take_back_plan();
+    return false;
+  }
+  replan();
+  driver.begin_move({driver.team().members, roster_.barred(), std::move(plan)});
+  return true;
+}
+
 void Leader::prepare_move(EpochDriver& driver) {
   Hosts members = driver.team().members;
   std::erase_if(members, [this](HostId host) { return roster_.of(host).is_leaving; });
@@ -486,6 +514,11 @@ void Leader::prepare_move(EpochDriver& driver) {
   driver.drop_move();
   try {
     engine::Plan plan = io_.plan_ahead(members, driver.proposal().manifest);
+    // A host that has joined may get no guests after all.
+    if (!wants_new_plan_ && seats_alike(plan, driver.plan())) {
+      io_.take_back_plan();
+      return driver.forgo_move();
+    }
     driver.begin_move({std::move(members), barred, std::move(plan)});
   } catch (const InputError&) {
     // The election finds out which hosts must stay after all, or says why the run cannot go on.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -75,6 +76,10 @@ class Leader {
   void interrupt();
   // Moves guests to where a plan would now put them, while the run goes on.
   void replan();
+  // No move, and nothing else that would stand in the way of one, is under way.
+  [[nodiscard]] bool can_move() const;
+  // Makes that plan at once, and moves guests only if it proves to be worth it. Call it only if can_move().
+  bool move_if(const std::function<bool(const engine::Plan&)>& is_worth_it);
   // Ends the run as `interrupt` does, but is not cut short by a fault. It must then be called again in the next epoch.
   void stop_at_checkpoint();
   // Call it until it is no longer under way. Once it is done, the host counts as neither connected nor listed.

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
-#include "cluster/coordinator/planning/plan_source.h"
+#include "cluster/coordinator/planning/room_watch.h"
 #include "scenario/load.h"
 
 namespace simclock::cluster {
@@ -34,7 +34,7 @@ class GrowingCluster {
     for (int step = 1; step <= kSteps; ++step) {
       file_bytes_ = kDiskBytes * hosts_ / guests_ / 2 * step / kSteps * 55 / 100;
       fullest = std::max(fullest, take_stock());
-      if (source_.is_filling_unevenly(situation(), plan_)) {
+      if (watch_.look(situation(), plan_, RoomWatch::Checkpoint::kOld, WallTime{} + step * 1s)) {
         move();
       } else if (step == 1 || random_.chance(0.1)) {
         // As after a recovery, or a move that the balancer regrets.
@@ -96,6 +96,7 @@ class GrowingCluster {
                   random_.chance(0.5) ? "20ms" : "10us"));
   RunSettings settings_{.placement = random_.chance(0.5) ? engine::Placement::kSpread : engine::Placement::kAuto};
   PlanSource source_{scenario_, settings_};
+  RoomWatch watch_{source_};
   Hosts members_;
   StockBook stocks_;
   CheckpointManifest start_;

@@ -333,28 +333,31 @@ void Coordinator::watch_balance(WallTime now) {
 }
 
 // Guests move by a checkpoint, so waiting until none fits would cost all that the run does meanwhile.
-// Large guests' checkpoints are minutes apart, so it also looks between them.
+// Large guests' checkpoints are minutes apart, and sizes may be told late, so it also looks between them.
 void Coordinator::watch_disks(WallTime now) {
+  using enum RoomWatch::Checkpoint;
   const EpochDriver* driver = leader_.driver();
-  if (driver == nullptr || driver->finishing() || driver->lacked_room() || driver->checkpointing() ||
-      driver->is_moving()) {
+  if (!leader_.can_move() || driver->lacked_room()) {
     return;
   }
   const CheckpointManifest& latest = driver->proposal().manifest;
-  const bool is_new = latest.id.epoch == driver->team().epoch && std::exchange(disks_seen_at_, latest.id) != latest.id;
+  const bool is_own = latest.id.epoch == driver->team().epoch;
   const bool has_run_on = reporter_.board().clock().value_or(kStart) > latest.id.at;
-  if (!is_new && (now < next_look_at_disks_ || !has_run_on || !driver->can_checkpoint())) {
+  const bool is_new =
+      is_own && !driver->is_committing_checkpoint() && std::exchange(disks_seen_at_, latest.id) != latest.id;
+  // A checkpoint that is under way takes room that belongs to nothing yet.
+  if (!is_new && (now < next_look_at_disks_ || driver->checkpointing() || !(is_own || has_run_on))) {
     return;
   }
-  const auto find_merit = [&]() -> const char* {
-    const PlanSource::Situation present = situation(driver->team().members, latest);
-    return plan_source_.is_filling_unevenly(present, driver->plan())       ? "leaves the fullest disk more room"
-           : plan_source_.is_about_to_be_outgrown(present, driver->plan()) ? "leaves the fullest host more room"
-                                                                           : nullptr;
-  };
-  if (const char* merit = while_reporting(find_merit, Permits::kGoOn)) {
-    reporter_.on_move(merit);
-    leader_.replan();
+  const PlanSource::Situation present = situation(driver->team().members, latest);
+  const RoomWatch::Checkpoint checkpoint = is_new ? kNew : has_run_on ? kOld : kPresent;
+  const auto lack =
+      while_reporting([&] { return room_watch_.look(present, driver->plan(), checkpoint, now); }, Permits::kGoOn);
+  if (lack && leader_.move_if([&](const engine::Plan& next) {
+        return room_watch_.relieves(*lack, present, driver->plan(), next);
+      })) {
+    reporter_.on_move(lack == RoomWatch::Lack::kForCheckpoints ? "leaves the fullest disk more room"
+                                                               : "leaves the fullest host more room");
   }
   next_look_at_disks_ = now + std::max<Duration>(kLookAtDisksEvery, kRestPerReview * (WallClock::now() - now));
 }
@@ -401,7 +404,10 @@ size_t Coordinator::hosts_worth_using(const Hosts& members, const CheckpointMani
 
 bool Coordinator::can_make_room_for_checkpoints(const Hosts& members, const CheckpointManifest& from,
                                                 const engine::Plan& present) {
-  return while_reporting([&] { return plan_source_.can_make_room_for_checkpoints(situation(members, from), present); });
+  return while_reporting([&] {
+    const PlanSource::Situation now = situation(members, from);
+    return plan_source_.makes_room_for_checkpoints(now, present, plan_source_.sketch(now));
+  });
 }
 
 engine::Plan Coordinator::plan(const Hosts& members, const CheckpointManifest& from) {

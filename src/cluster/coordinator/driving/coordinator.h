@@ -5,6 +5,7 @@
 
 #include "cluster/coordinator/driving/host_desk.h"
 #include "cluster/coordinator/planning/plan_source.h"
+#include "cluster/coordinator/planning/room_watch.h"
 #include "cluster/coordinator/planning/speed_trials.h"
 #include "cluster/coordinator/reporting/reporter.h"
 
@@ -117,6 +118,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   Balancer balancer_;
   SpeedTrials speed_trials_{address_book_};
   WallTime next_review_;
+  RoomWatch room_watch_{plan_source_};
   CheckpointId disks_seen_at_;
   WallTime next_look_at_disks_;
   bool adopts_ = false;

@@ -19,8 +19,6 @@ namespace {
 // No program with a C library runs in less, so a run that is refused for this could not have worked.
 constexpr uint64_t kLeastBytesPerGuest = 160'000;
 constexpr double kMuchEmptier = 0.75;
-// Guests that have outgrown their host cost a recovery.
-constexpr double kFillWorthAMove = 0.7;
 
 void apply(const Measurements& measured, uint32_t core_limit, uint32_t busy_at_first, engine::PlanRequest& request) {
   request.guest_load = measured.guest_load;
@@ -143,23 +141,18 @@ bool PlanSource::has_room_to_rehearse(const Situation& situation, const engine::
   return engine::Room(beside, plan.workers).fill() <= engine::kFullHost;
 }
 
-bool PlanSource::can_make_room_for_checkpoints(const Situation& situation, const engine::Plan& present) const {
+bool PlanSource::makes_room_for_checkpoints(const Situation& situation, const engine::Plan& present,
+                                            const engine::Plan& next) const {
   const engine::PlanRequest afresh = request(situation);
   return engine::Room(afresh).has_room_for_two_copies() &&
-         engine::Room(afresh, planner_.get()->sketch(afresh).workers).checkpoint_fill() <=
+         engine::Room(afresh, next.workers).checkpoint_fill() <=
              std::min(engine::kFullHost, kMuchEmptier * engine::Room(afresh, present.workers).checkpoint_fill());
 }
 
-bool PlanSource::is_filling_unevenly(const Situation& situation, const engine::Plan& present) const {
+bool PlanSource::makes_room_for_guests(const Situation& situation, const engine::Plan& present,
+                                       const engine::Plan& next) const {
   const engine::PlanRequest afresh = request(situation);
-  const double fill = engine::Room(afresh, present.workers).checkpoint_fill();
-  return fill > engine::kComfortableFill && fill < 1 && can_make_room_for_checkpoints(situation, present);
-}
-
-bool PlanSource::is_about_to_be_outgrown(const Situation& situation, const engine::Plan& present) const {
-  const engine::PlanRequest afresh = request(situation);
-  const double fill = engine::Room(afresh, present.workers).fill();
-  return fill > kFillWorthAMove && planner_.get()->sketch(afresh).fill <= kMuchEmptier * fill;
+  return engine::Room(afresh, next.workers).fill() <= kMuchEmptier * engine::Room(afresh, present.workers).fill();
 }
 
 // Commands that start together choose the same hosts. Each host goes to the one that books it first, and the others

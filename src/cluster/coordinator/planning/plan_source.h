@@ -51,8 +51,9 @@ class PlanSource {
   // A small number that hosts on one machine share.
   [[nodiscard]] uint32_t machine_of(HostId host) const { return offers_.at(host).machine; }
 
-  // Both throw InputError if the guests cannot fit.
+  // These throw InputError if the guests cannot fit.
   [[nodiscard]] engine::PlanRequest request(const Hosts& members, const Hosts& barred = {}) const;
+  [[nodiscard]] engine::PlanRequest request(const Situation& situation) const;
   [[nodiscard]] engine::Plan plan(const Situation& situation);
   // Books the cores of the plan before the last again.
   void take_back_plan();
@@ -61,14 +62,14 @@ class PlanSource {
   [[nodiscard]] engine::Plan sketch_move(const Situation& situation, const Measurements& measured,
                                          const engine::Plan& present) const;
   [[nodiscard]] bool has_room_to_rehearse(const Situation& situation, const engine::Plan& plan) const;
-  [[nodiscard]] bool can_make_room_for_checkpoints(const Situation& situation, const engine::Plan& present) const;
-  // Whether some host's guests have nearly filled it, and another plan would be much emptier.
-  [[nodiscard]] bool is_about_to_be_outgrown(const Situation& situation, const engine::Plan& present) const;
-  // Whether checkpoints still fit, but some host's guests could not double, and another plan would be much emptier.
-  [[nodiscard]] bool is_filling_unevenly(const Situation& situation, const engine::Plan& present) const;
+  // Whether `next` leaves the disks room for a checkpoint, and much more of it than `present` does.
+  [[nodiscard]] bool makes_room_for_checkpoints(const Situation& situation, const engine::Plan& present,
+                                                const engine::Plan& next) const;
+  // Whether its fullest memory or disk is much emptier.
+  [[nodiscard]] bool makes_room_for_guests(const Situation& situation, const engine::Plan& present,
+                                           const engine::Plan& next) const;
 
  private:
-  [[nodiscard]] engine::PlanRequest request(const Situation& situation) const;
   void book(const Situation& situation);
 
   const scenario::Scenario& scenario_;
