@@ -7,12 +7,29 @@
 namespace simclock::engine {
 namespace {
 
-// Packets that follow each other closely share a booking. Its worker then seems busy in the gaps.
+// Packets that follow each other closely share a booking. In the gaps, other hosts take its worker to be busy at its
+// own clock, which it does not move until its next packet is within its horizon. So a gap must be well short of the
+// lookahead into that worker's host, or two such workers would wait for each other.
 constexpr int kGapsInALookahead = 4;
+
+std::map<uint32_t, Duration> least_lookaheads_into_hosts(const Plan& plan, const Lookaheads& lookaheads) {
+  std::map<uint32_t, Duration> least;
+  for (const WorkerSummary& worker : plan.workers) {
+    least[worker.host] = lookaheads.of_news.least();
+  }
+  for (WorkerId from = 0; from < plan.workers.size(); ++from) {
+    for (const auto& [to, lookahead] : lookaheads.from[from]) {
+      if (const uint32_t host = plan.workers[to].host; host != plan.workers[from].host) {
+        least[host] = std::min(least[host], lookahead.least());
+      }
+    }
+  }
+  return least;
+}
 
 }  // namespace
 
-PromiseBook::PromiseBook(Exchange& exchange, const Lookaheads& lookaheads)
+PromiseBook::PromiseBook(Exchange& exchange, const Plan& plan, const Lookaheads& lookaheads)
     : exchange_(exchange),
       entries_(exchange.worker_count()),
       to_other_hosts_(exchange.local_workers().size(), lookaheads.of_news.least()) {
@@ -25,7 +42,11 @@ PromiseBook::PromiseBook(Exchange& exchange, const Lookaheads& lookaheads)
       }
     }
   }
-  longest_gap_in_a_booking_ = std::ranges::min(to_other_hosts_) / kGapsInALookahead;
+  const Duration outwards = std::ranges::min(to_other_hosts_);
+  const std::map<uint32_t, Duration> inwards = least_lookaheads_into_hosts(plan, lookaheads);
+  for (WorkerId worker = 0; worker < entries_.size(); ++worker) {
+    entries_[worker].longest_gap = std::min(outwards, inwards.at(plan.workers[worker].host)) / kGapsInALookahead;
+  }
 }
 
 // As in QuietHorizon::look, every stamp is read after all the boards.
@@ -52,8 +73,8 @@ void PromiseBook::note_sent(WorkerId to, Instant due) {
   std::vector<Booking>& untold = entry.untold;
   if (due < entry.told.clock) {
     entry.has_untold_repeats = true;
-  } else if (!untold.empty() && due >= untold.back().first - longest_gap_in_a_booking_ &&
-             due <= untold.back().last + longest_gap_in_a_booking_) {
+  } else if (!untold.empty() && due >= untold.back().first - entry.longest_gap &&
+             due <= untold.back().last + entry.longest_gap) {
     untold.back() = {std::min(untold.back().first, due), std::max(untold.back().last, due), to};
   } else {
     untold.push_back({due, due, to});

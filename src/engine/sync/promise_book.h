@@ -21,7 +21,7 @@ struct Booking {
 // idle hosts need say nothing. See journal/decisions/engine/promises-between-hosts.md.
 class PromiseBook {
  public:
-  PromiseBook(Exchange& exchange, const Lookaheads& lookaheads);
+  PromiseBook(Exchange& exchange, const Plan& plan, const Lookaheads& lookaheads);
 
   // Gives this host's workers their `earliest`, as of one moment. Their clocks must have been read before, and the
   // packets that they have sent must be collected afterwards.
@@ -55,6 +55,7 @@ class PromiseBook {
     std::vector<Booking> untold;               // Of this host's packets.
     bool has_untold_repeats = false;
     Instant shown = kNotStarted;
+    Duration longest_gap{};  // Between two packets of one booking.
   };
 
   [[nodiscard]] bool is_own(WorkerId worker) const { return exchange_.local_index_of(worker) != exchange_.relay(); }
@@ -66,8 +67,7 @@ class PromiseBook {
   Exchange& exchange_;
   std::vector<Entry> entries_;            // By worker.
   std::vector<Duration> to_other_hosts_;  // By local worker, along the shortest chain.
-  Duration longest_gap_in_a_booking_ = kForever;
-  Stamp collected_ = 0;  // Every packet up to this stamp is booked, or about to be.
+  Stamp collected_ = 0;                   // Every packet up to this stamp is booked, or about to be.
   Stamp shown_with_ = 0;
   bool has_changed_ = false;  // Since it was last shown.
 };

@@ -49,10 +49,7 @@ Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Plan
     }
   }
   for (const auto& [host, workers] : workers_by_host) {
-    Peer peer{.host = host,
-              .workers = workers,
-              .states = std::vector<WorkerState>(workers.size()),
-              .news = std::vector<News>(plan.workers.size())};
+    Peer peer{.host = host, .workers = workers, .states = std::vector<WorkerState>(workers.size())};
     peer.message.resize(preamble_size(peer));
     Duration either_way = kForever;
     for (const WorkerId from : exchange.local_workers()) {
@@ -91,7 +88,7 @@ Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Plan
     }
   }
   if (exchange.hears_all_directly() && !grid.has_window()) {
-    promises_.emplace(exchange, layout.lookahead);
+    promises_.emplace(exchange, plan, layout.lookahead);
   }
   if (replays.from) {
     std::set<size_t> fellows;
@@ -239,19 +236,28 @@ bool Relay::is_due(const Peer& peer, const Snapshot& now) const {
   return now.looks_idle && is_news_for_skipping(peer.outlook, now.outlook, sent_until);
 }
 
-uint64_t Relay::add_sightings(Peer& peer) {
-  uint64_t added = 0;
-  peer.sightings.resize(exchange_.sightings().end());
-  for (events::Topic topic = 0; topic < peer.sightings.size(); ++topic) {
-    if (const events::Sighting sighting = exchange_.sightings().read(topic); sighting != peer.sightings[topic]) {
-      peer.sightings[topic] = sighting;
+uint64_t Relay::add_news(ToldNews& told, Bytes& message) {
+  if (const uint32_t version = exchange_.news_version(); std::exchange(told.version, version) == version) {
+    return 0;
+  }
+  uint64_t sightings = 0;
+  told.sightings.resize(exchange_.sightings().end());
+  for (events::Topic topic = 0; topic < told.sightings.size(); ++topic) {
+    if (const events::Sighting sighting = exchange_.sightings().read(topic); sighting != told.sightings[topic]) {
+      told.sightings[topic] = sighting;
       const bool was_heard = topic < heard_sightings_.size() && heard_sightings_[topic].sighting == sighting;
-      append(peer.message,
-             bytes_of(SightingItem{topic, was_heard ? heard_sightings_[topic].origin : own_host_, sighting}));
-      ++added;
+      append(message, bytes_of(SightingItem{topic, was_heard ? heard_sightings_[topic].origin : own_host_, sighting}));
+      ++sightings;
     }
   }
-  return added;
+  told.of_workers.resize(exchange_.worker_count());
+  for (WorkerId worker = 0; worker < told.of_workers.size(); ++worker) {
+    if (const NewsItem item{worker, exchange_.board(worker).news()}; item.news != told.of_workers[worker]) {
+      told.of_workers[worker] = item.news;
+      append(message, bytes_of(item));
+    }
+  }
+  return sightings;
 }
 
 void Relay::tell_beyond(const Peer& branch, const Snapshot& now, const Send& send) {
@@ -296,16 +302,7 @@ void Relay::tell(Peer& peer, const Snapshot& now, const Send& send, std::span<co
     // messages settle no waybill, and only their own clocks count.
     header.serial = stand_in_ ? MessageSerial{} : serial;
   }
-  if (const uint32_t version = exchange_.news_version(); version != peer.news_version) {
-    peer.news_version = version;
-    header.sightings = add_sightings(peer);
-    for (WorkerId worker = 0; worker < peer.news.size(); ++worker) {
-      if (const NewsItem item{worker, exchange_.board(worker).news()}; item.news != peer.news[worker]) {
-        peer.news[worker] = item.news;
-        append(peer.message, bytes_of(item));
-      }
-    }
-  }
+  header.sightings = add_news(peer.news, peer.message);
   std::memcpy(peer.message.data(), &header, sizeof header);
   std::memcpy(peer.message.data() + sizeof header, local_.data(), preamble_size(peer) - sizeof header);
   send(peer.host, peer.message);

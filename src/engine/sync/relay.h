@@ -61,6 +61,12 @@ class Relay {
     events::Sighting sighting;
     uint32_t origin = 0;  // The host whose workers posted it.
   };
+  // News is told once, so a link must never be credited with what went through another.
+  struct ToldNews {
+    uint32_t version = 0;
+    std::vector<News> of_workers;
+    std::vector<events::Sighting> sightings;  // By topic.
+  };
   struct Peer {
     uint32_t host = 0;
     std::vector<WorkerId> workers;      // None, unless it is a neighbour.
@@ -89,9 +95,7 @@ class Relay {
     Outlook outlook;
     Instant clock = kNotStarted;
     Instant skip_of_fellows = kNotStarted;
-    std::vector<News> news;
-    std::vector<events::Sighting> sightings;
-    uint32_t news_version = 0;
+    ToldNews news;
   };
   struct Snapshot {
     Instant idle_until;
@@ -111,8 +115,8 @@ class Relay {
   [[nodiscard]] bool is_due(const Peer& peer, const Snapshot& now) const;
   [[nodiscard]] bool is_promise_due(const Snapshot& now) const;
   void tell_all(const Snapshot& now, const Send& send);
-  // Those that it has not been told; gives how many.
-  uint64_t add_sightings(Peer& peer);
+  // Adds what is not in `told` to that and to the message. Gives how many sightings there were.
+  uint64_t add_news(ToldNews& told, Bytes& message);
   // What waits for the peers beyond a branch must leave before the branch hears the clock.
   void tell_beyond(const Peer& branch, const Snapshot& now, const Send& send);
   void tell(Peer& peer, const Snapshot& now, const Send& send, std::span<const Booking> bookings = {},

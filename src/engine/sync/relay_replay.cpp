@@ -33,15 +33,15 @@ void Relay::feed(uint32_t host, network::CheckpointNumber since, const Send& sen
     receipt.clocks = {peer.side.clock};
   }
   repeat_packets(index, since, send_to_stand_in);
-  std::ranges::fill(peer.news, News{});
-  peer.sightings.clear();
-  peer.news_version = 0;
+  // The old host may yet go on. Later messages serve both links, so they start from what that one has been told.
+  ToldNews told_to_old_host = std::exchange(peer.news, {});
   if (host_tree_.is_branch(host)) {
     host_tree_.repeat_waybills(host);
   }
   peer.heeds_skips = false;
   tell(peer, now, send_to_stand_in, promises_ ? promises_->all_bookings() : std::vector<Booking>{},
        as_view(encode(receipt)));
+  peer.news = std::move(told_to_old_host);
   peer.message.shrink_to_fit();
   peer.is_owed_a_serial = true;  // If the old host goes on, it gets the waybill of a message that it did not.
 }

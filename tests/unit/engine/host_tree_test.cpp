@@ -81,6 +81,11 @@ class Relays : public ::testing::Test {
       }
     }
   }
+  // Its stand-in is then called off.
+  void feed_in_vain(uint32_t from, uint32_t host, const std::function<void()>& meanwhile) {
+    hosts_.at(from).relay.feed(host, 0, sender(from), [&](uint32_t, ByteView) { meanwhile(); });
+  }
+  Exchange& exchange_of(uint32_t host) { return hosts_.at(host).exchange; }
   Relay::Send sender(uint32_t from) {
     return [this, from](uint32_t to, ByteView message) {
       links_[{from, to}].emplace_back(message.begin(), message.end());
@@ -188,6 +193,22 @@ TEST_F(Relays, SendABacklogAndAFeedInShortMessages) {
   EXPECT_EQ(take_packets_at_2(), kPackets);
   replace(2);
   EXPECT_EQ(take_packets_at_2(), kPackets);
+}
+
+TEST_F(Relays, TellAHostThatGoesOnTheNewsThatCameWhileItsStandInWasFed) {
+  const auto sighting = events::Sighting::for_sign(kStart + 4ms);
+  const News news{.settled = kStart + 5ms};
+  send_packet_from_1_to_2(2 * kPacketsInALoad);
+  reach(1, kStart + 3ms);
+  feed_in_vain(1, 2, [&] {
+    exchange_of(1).publish_sighting(0, sighting);
+    exchange_of(1).publish_news(1, news);
+  });
+  reach(1, kStart + 9ms);
+  deliver(1, 2);
+  ASSERT_EQ(clock_of_1_at_2(), kStart + 9ms);
+  EXPECT_EQ(exchange_of(2).sightings().read(0), sighting);
+  EXPECT_EQ(exchange_of(2).board(1).news(), news);
 }
 
 // More than ride the tree.

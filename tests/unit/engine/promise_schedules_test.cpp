@@ -20,18 +20,20 @@ using network::Transit;
 
 constexpr Instant kLastEvent = kStart + 230ms;
 
-// Each worker begins a chain of events, which goes on within it or by packets.
+// Each worker begins chains of events, which go on within it or by packets.
 class ToyWorker {
  public:
   ToyWorker(const Plan& plan, const PlanLayout& layout, const Exchange::Descriptors& memory, WorkerId id,
-            Duration mean_gap)
+            Duration mean_gap, uint32_t chains)
       : layout_(layout),
         exchange_(plan, plan.workers[id].host, memory),
         id_(id),
         mean_gap_(mean_gap),
         pacer_(exchange_, layout, id, Grid(0ns)),
         sent_(layout.lookahead, id) {
-    events_.emplace(kStart + 1us * id, id);
+    for (uint32_t chain = 0; chain < chains; ++chain) {
+      events_.emplace(kStart + 1us * id + mean_gap * chain, id + chain * plan.workers.size());
+    }
   }
 
   [[nodiscard]] uint64_t history() const { return history_; }
@@ -128,7 +130,8 @@ class ToyWorker {
 
 class ToyCluster {
  public:
-  ToyCluster(const Plan& plan, Duration mean_gap) : plan_(plan), mean_gap_(mean_gap) {
+  ToyCluster(const Plan& plan, Duration mean_gap, uint32_t chains = 1)
+      : plan_(plan), mean_gap_(mean_gap), chains_(chains) {
     for (const auto& [host, neighbours] : plan.neighbours) {
       hosts_.try_emplace(host, *this, host, std::nullopt);
     }
@@ -183,7 +186,7 @@ class ToyCluster {
           relay(exchange, cluster.plan_, host, cluster.layout_, Grid(0ns),
                 {[] { return 1 << 28; }, replays_from, kStart, fellows}, [] {}) {
       for (const WorkerId worker : exchange.local_workers()) {
-        workers.emplace_back(cluster.plan_, cluster.layout_, memory, worker, cluster.mean_gap_);
+        workers.emplace_back(cluster.plan_, cluster.layout_, memory, worker, cluster.mean_gap_, cluster.chains_);
       }
     }
 
@@ -253,6 +256,7 @@ class ToyCluster {
   const Plan& plan_;
   const PlanLayout layout_ = decode<PlanLayout>(plan_.details);
   Duration mean_gap_;
+  uint32_t chains_;
   std::map<uint32_t, Host> hosts_;
   std::map<std::pair<uint32_t, uint32_t>, std::deque<Bytes>> links_;
   uint64_t messages_ = 0;
@@ -269,6 +273,18 @@ Plan plan_of_racks(uint32_t racks, uint32_t hosts, uint32_t cores) {
     }
   }
   return plan_for(sketch.scenario, hosts, cores, 20ms);
+}
+
+// The first guest is far from the others, which share a switch. Each has a host of its own.
+Plan plan_of_a_far_client(uint32_t hosts, Duration distance) {
+  testing::Sketch sketch{{.duration = 1s}};
+  const auto office = sketch.router();
+  const auto centre = sketch.router();
+  sketch.link(office, centre, {.latency = distance});
+  for (uint32_t guest = 0; guest < hosts; ++guest) {
+    sketch.guest(guest == 0 ? office : centre).host = guest;
+  }
+  return plan_for(sketch.scenario, hosts, 1);
 }
 
 class PromiseSchedules : public ::testing::TestWithParam<uint64_t> {};
@@ -308,6 +324,18 @@ TEST_P(PromiseSchedules, DoLikewiseWithSeveralHostsLostTogether) {
   }
   const uint64_t lost_after = random.below(calm.handled());
   EXPECT_EQ(ToyCluster(plan, mean_gap).run(Random(random.next(), "hurt"), lost_after, hosts - 1), expected);
+}
+
+TEST_P(PromiseSchedules, NeedNoTimeoutWhereAFarClientSendsToNearServers) {
+  Random random(GetParam(), "schedule");
+  const uint32_t hosts = 3 + random.below(3);
+  const Plan plan = plan_of_a_far_client(hosts, 5ms * (1 << random.below(4)));
+  const Duration mean_gap = 500us * (1 << random.below(3));
+  constexpr uint32_t kChains = 8;
+  ToyCluster calm(plan, mean_gap, kChains);
+  const std::vector<uint64_t> expected = calm.run(Random(random.next(), "calm"));
+  const uint64_t lost_after = random.below(calm.handled());
+  EXPECT_EQ(ToyCluster(plan, mean_gap, kChains).run(Random(random.next(), "hurt"), lost_after), expected);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PromiseSchedules, ::testing::Range<uint64_t>(0, 20));
