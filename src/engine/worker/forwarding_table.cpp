@@ -98,9 +98,10 @@ class ForwardingTable::Compiler {
   // A packet goes back over the link that it came by only if the routes have changed meanwhile.
   [[nodiscard]] bool may_turn_back(RouterId router) const { return routes_.versions(router).size() > 1; }
 
+  // A packet crosses such a port at once, however far that is past the cues that its worker knows.
   [[nodiscard]] bool has_one_feeder(PortId port) const {
     const RouterId router = numbering_.far_router(port ^ 1);
-    return !numbering_.is_access(port) && !waits_[router] &&
+    return !numbering_.is_access(port) && !waits_[router] && !layout_.history.hears_cues(port) &&
            layout_.inputs[router] - (is_used(port ^ 1) && !may_turn_back(router) ? 1 : 0) == 1;
   }
 

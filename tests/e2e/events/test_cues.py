@@ -98,6 +98,37 @@ def test_the_written_instant_alone_gives_the_same_digest(simclock):
     assert len(partings) == 1 and "in a packet" in partings.pop() and later.digest != cued.digest
 
 
+def test_background_behind_a_long_link_follows_a_cue_as_it_does_an_instant(simclock):
+    links = [("ab", "100Mbps", "1ms"), ("bc", "1Gbps", "300ms"), ("cd", "100Mbps", "1ms")]
+    links += [("de", "1Gbps", "5ms"), ("df", "1Gbps", "5ms")]
+    pings = "for n in 0 1; do ping -q -s 1000 -i 0.003 receiver$n & done"
+    scenario = {
+        "duration": "1200ms",
+        "end_early": False,
+        "network": {
+            "routers": list("abcdef"),
+            "links": [{"between": list(ends), "bandwidth": rate, "latency": delay} for ends, rate, delay in links],
+            "background": [{"between": ["a", "d"], "rate": "40Mbps", "one_way": True}],
+        },
+        "guests": {
+            "sender": shell(f"{pings}; sleep 0.43; echo halfway; wait", at="a", expect="running"),
+            "receiver": shell("sleep 9", count=2, at=["e", "f"], expect="running"),
+        },
+    }
+
+    def run_with(time, **options):
+        return simclock.run(
+            scenario | {"events": [time | {"link": ["a", "b"], "set": {"bandwidth": "50Mbps"}}]}, **options
+        )
+
+    cued = [
+        run_with({"when": {"printed": "halfway", "by": "sender"}}, hosts=hosts, cores=1, placement="spread")
+        for hosts in (1, 3)
+    ]
+    fixed = run_with({"at": f"{instants(cued[0], 'link')[0]}ns"})
+    assert [run.digest for run in cued] == [fixed.digest] * 2
+
+
 @pytest.mark.parametrize("kind, after", [("process", 0.4), ("process", 1.2), ("vm", 0.6)])
 def test_a_hosts_crash_changes_nothing(simclock, kind, after):
     scenario = talkers(in_turn(lambda delay: {"when": PRINTED, "delay": f"{delay - 10_000_000}ns"}), kind)

@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "engine/planner.h"
+#include "scenario/load.h"
 #include "unit/network/sketch.h"
 
 namespace simclock::engine {
@@ -67,6 +68,27 @@ TEST(ForwardingTable, SendEveryPacketTheWayThatTheRouteTableDoes) {
       ASSERT_EQ(port, equal[network::choose_port(router, flow, equal.size())]);
     }
   }
+}
+
+// The port from c to d spaces its background by a copy of the cued link, though neither of its routers is on that.
+TEST(ForwardingTable, LetsNoPacketRunAheadThroughAPortThatMustKnowACue) {
+  const auto runs_ahead = [](const std::string& trigger) {
+    const scenario::Scenario scenario = scenario::parse_scenario(R"(
+duration: 1s
+network:
+  routers: [a, b, c, d]
+  links: [{between: [a, b], bandwidth: 100Mbps}, {between: [b, c], latency: 60ms}, {between: [c, d], bandwidth: 100Mbps}]
+  background: [{between: [a, d], rate: 40Mbps, one_way: true}]
+guests: {sender: {at: a, run: /bin/true}, receiver: {at: d, run: /bin/true}}
+events: [{link: [a, b], set: {bandwidth: 50Mbps}, )" + trigger + "}]");
+    const HostLayout layout(scenario, Planner(scenario).plan({.hosts = {{.cores = 1}}}));
+    const auto ports = ForwardingTable(scenario, layout, 0).take_ports();
+    constexpr PortId kFromCToD = 4;
+    return bool{
+        std::ranges::find(ports, kFromCToD, [](const auto& port) { return port.first; })->second.has_one_feeder};
+  };
+  EXPECT_TRUE(runs_ahead("at: 500ms"));
+  EXPECT_FALSE(runs_ahead("when: {printed: halfway, by: sender}"));
 }
 
 }  // namespace
