@@ -47,6 +47,10 @@ void find_process_with(Role role, const scenario::Guest& spec, std::optional<siz
   }
 }
 
+size_t count_listed_starts(const scenario::Guest& spec) {
+  return std::ranges::count_if(spec.events, events::starts_programs);
+}
+
 bool must_leave_at_its_stop(const scenario::Process& spec) {
   return spec.expect.kind == scenario::Expectation::Kind::kRunning && spec.expect.excused_by_stop;
 }
@@ -69,6 +73,7 @@ bool is_clock_ahead_of(const scenario::GuestEvent& set, const events::Timeline& 
 Services::Services(Init& init, const scenario::Guest& spec)
     : init_(init),
       services_(spec.processes.size()),
+      listed_starts_(count_listed_starts(spec)),
       is_listed_at_first_(events::Presence::is_listed_at_first(spec)),
       is_held_(release_of(spec) != nullptr) {
   find_process_with(Role::kCheck, spec, check_);
@@ -471,12 +476,18 @@ void Services::on_exit(size_t process, int status) {
   service.runs = false;
   service.stop = service.leave = kNever;
   if (process == check_) {
-    return on_check_end(status);
+    on_check_end(status);
+  } else if (spec_of(process).is_carrier()) {
+    on_carrier_end(process, status);
+  } else {
+    on_program_exit(process, status);
   }
+  review();
+}
+
+void Services::on_program_exit(size_t process, int status) {
+  Service& service = services_[process];
   const scenario::Process& spec = spec_of(process);
-  if (spec.is_carrier()) {
-    return on_carrier_end(process, status);
-  }
   has_one_died_ |= fatal_signal(status) != 0;
   const bool is_own_doing = !is_excused(service, status);
   service.has_defied_stop &= !is_own_doing;
@@ -501,7 +512,6 @@ void Services::on_exit(size_t process, int status) {
       on_last_exit(process);
     }
   }
-  review();
 }
 
 void Services::on_orphans_end() {
@@ -670,7 +680,9 @@ void Services::review() {
 
 void Services::foresee() {
   services_.resize(init_.spec().processes.size());
-  has_settled_ = is_at_rest() && !init_.timeline().may_start_programs(init_.spec());
+  if (const size_t starts = count_listed_starts(init_.spec()); std::exchange(listed_starts_, starts) != starts) {
+    has_settled_ = is_at_rest() && !init_.timeline().may_start_programs(init_.spec());
+  }
   if (has_settled_) {
     init_.settle();
   }

@@ -52,7 +52,7 @@ class Services {
 
   Services(Init& init, const scenario::Guest& spec);
 
-  // After a restore, which may be under other events to come.
+  // After a restore, which may be under other events to come. Under the same ones, it decides nothing anew.
   void foresee();
   void power_on();
   void power_off();
@@ -148,6 +148,7 @@ class Services {
   // What it had left running is about to be killed.
   void cut_off_family(size_t process);
   bool restart_by_policy(size_t process, int status, bool is_own_doing);
+  void on_program_exit(size_t process, int status);
   void on_last_exit(size_t process);
   void schedule_check();
   void on_check_end(int status);
@@ -170,6 +171,7 @@ class Services {
   Instant paused_at_ = kNever;
   Duration paused_for_{};
   uint32_t presence_changes_ = 0;
+  size_t listed_starts_;  // How many of the guest's events start programs, in the scenario that it last ran under.
   bool is_listed_at_first_;
   bool is_powered_ = false;
   bool is_held_ = false;  // By its `after`.
