@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "events/outcome_note.h"
 #include "unit/records/story.h"
 
 namespace simclock::records {
@@ -116,6 +117,27 @@ TEST(Audit, FailsOnAPacketLaterThanTheWindow) {
     packet.delivered = packet.arrival + story.scenario.window + 1ns;
     expect_only_failure(ResultsFolder(story), Check::kNotLate, "received packets of g1");
   }
+}
+
+TEST(Audit, FailsOnAnEndThatLiesBeforeSavedOutput) {
+  const ResultsFolder folder(make_story("", 0));
+  RecordsManifest manifest = read_manifest(folder.path);
+  manifest.run_end = kStart + 500ms;
+  write_manifest(folder.path, manifest);
+  EXPECT_THAT(audit_of(folder)[Check::kOrder].examples,
+              testing::Contains(HasSubstr("the run ends at 0.500000000 s, but g0 wrote output at")));
+}
+
+TEST(Audit, FailsOnACueWhoseEventNeverReachedItsGuest) {
+  Story story = make_story("events: [{when: {printed: trouble, by: g1}, signal: g2, with: SIGUSR1}]");
+  EXPECT_THAT(audit_of(ResultsFolder(story))[Check::kWhole].examples,
+              testing::ElementsAre(HasSubstr("g2 never had its event at 0.433000000 s")));
+  const scenario::Guest& guest = story.scenario.guests[2];
+  story.outputs.push_back({2, kStart + 433ms,
+                           events::OutcomeNote{events::EventPlace::of(guest.events[0], guest)}.text(),
+                           guest::OutputStream::kNotes});
+  std::ranges::stable_sort(story.outputs, {}, &StoryOutput::at);
+  EXPECT_EQ(audit_of(ResultsFolder(story))[Check::kWhole].problems, 0);
 }
 
 TEST(Audit, FailsOnALossThatNoEventExplains) {

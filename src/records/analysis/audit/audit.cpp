@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "base/parallel.h"
+#include "records/analysis/audit/cue_audit.h"
 #include "records/analysis/audit/folder_audit.h"
 #include "records/analysis/audit/repeat_audit.h"
 #include "records/analysis/past_events.h"
@@ -115,8 +116,21 @@ class Auditor {
       check_least_latency(run_, paths_.value(), quickest, findings_);
     }
     noting_damage([&] { check_repeats(run_, findings_); });
+    noting_damage([&] { check_cues(run_, findings_); });
+    check_end();
     noting_damage([&] { check_summary(run_, totals, findings_); }, Check::kSummary);
     noting_damage([&] { check_guest_folders(run_, guests_, findings_); });
+  }
+
+  // Each packet has been compared with the end already.
+  void check_end() {
+    for (GuestId guest = 0; guest < guests_.size(); ++guest) {
+      if (const Instant last = std::ranges::max(guests_[guest].last_output); last > run_.manifest.run_end) {
+        findings_.fail(Check::kOrder,
+                       fmt::format("the run ends at {} s, but {} wrote output at {} s",
+                                   seconds_text(run_.manifest.run_end), run_.name_of(guest), seconds_text(last)));
+      }
+    }
   }
 
   [[nodiscard]] SendBalance balance_of(GuestId guest) const {
