@@ -17,12 +17,18 @@ class Pacer {
   // News may wake a port `foresight` before it takes effect.
   Pacer(Exchange& exchange, const PlanLayout& layout, WorkerId worker, Grid grid, Duration foresight = 0ns);
 
-  // No packet that is not yet in this worker's rings is due before the result. Read the rings after this.
+  // No packet that is not yet in this worker's rings is due before the result, and no news that has yet to be posted
+  // takes effect before it. Read both after this. The rule is in docs/internals/engine.md, under "The horizon".
   Instant horizon(Instant own_clock, Instant next_event);
   // Whether a packet has come since the last call. If so, the worker must empty its rings.
   bool take_stamp() {
     const Stamp stamp = desk_.stamp.load();
     return std::exchange(stamp_seen_, stamp) != stamp;
+  }
+  // Likewise for news, which the worker must then read.
+  bool take_news() {
+    const uint32_t version = exchange_.news_version();
+    return std::exchange(news_seen_, version) != version;
   }
   void note_sent() {
     awaited_from_ = kNotStarted;
@@ -123,6 +129,7 @@ class Pacer {
   Outlook shown_;
   Outlook relayed_;
   Stamp stamp_seen_ = 0;
+  uint32_t news_seen_ = 0;
   std::pair<Instant, Stamp> promised_{kNotStarted, 0};
   std::pair<Stamp, WallTime> last_stirring_{};  // When it first rested with that stamp.
   bool rests_ = false;                          // On that promise, since it last stopped.

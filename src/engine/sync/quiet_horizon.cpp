@@ -37,37 +37,43 @@ QuietHorizon::QuietHorizon(Exchange& exchange, const Lookaheads& lookaheads, Wor
                         .stamp = &exchange.desk(exchange.local_index_of(other)).stamp,
                         .from = chains_[other],
                         .to = lookaheads.between(worker, other).least()});
+      shortest_chain_ = std::min(shortest_chain_, peers_.back().from);
       round_trip_ = std::min(round_trip_, peers_.back().to + peers_.back().from);
     }
   }
 }
 
-Instant QuietHorizon::Peer::promise() const { return std::min({earliest + from, clock + kLongestLead, kNever}); }
+Instant QuietHorizon::Peer::promise() const { return std::min({first_effect, clock + kLongestLead, kNever}); }
 
 Awaited QuietHorizon::Peer::to_promise(Instant wanted) const {
-  return earliest + from < wanted ? Awaited{worker, wanted - from, true} : Awaited{worker, wanted - kLongestLead};
+  return first_effect < wanted ? Awaited{worker, wanted - from, true} : Awaited{worker, wanted - kLongestLead};
 }
 
 // The boards need not be of one moment, as long as every stamp is read after all of them. A packet that was sent before
 // its sender's board was read has then changed its receiver's stamp, and one that was sent later stems from that board.
-Instant QuietHorizon::look(Instant clock, Instant next_event, Stamp seen) {
+// So it is with news and its version. The others' promises need no such check, since they end where unseen news begins.
+Instant QuietHorizon::look(Instant clock, Instant next_event, Seen seen) {
   const Instant idle_until = exchange_.idle_until();
   for (Peer& peer : peers_) {
     peer.clock = peer.board->clock.load();
     peer.seen = peer.board->stamp_seen.load();
-    peer.earliest = peer.board->quiet_until.load();
+    peer.quiet_until = peer.board->quiet_until.load();
   }
-  Instant earliest = std::max({clock, idle_until, stamp_.load() == seen ? next_event : clock});
+  const bool has_seen_all = stamp_.load() == seen.stamp && exchange_.news_version() == seen.news_version;
+  Instant earliest = std::max({clock, idle_until, has_seen_all ? next_event : clock});
   Instant horizon = std::min(earliest + round_trip_, kNever);
+  // A skip may be newer than what is known of a peer, whose event may since have led to one of a nearer worker's.
+  const Instant after_skip = idle_until + shortest_chain_;
   awaited_from_ = kNever;
   for (Peer& peer : peers_) {
-    const bool is_quiet = peer.earliest > peer.clock && peer.stamp->load() == peer.seen;
-    peer.earliest = std::max(is_quiet ? peer.earliest : peer.clock, idle_until);
+    const bool is_quiet = peer.quiet_until > peer.clock && peer.stamp->load() == peer.seen;
+    const Instant its_earliest = is_quiet ? peer.quiet_until : peer.clock;
+    peer.first_effect = std::max(its_earliest + peer.from, after_skip);
     horizon = std::min(horizon, peer.promise());
-    earliest = std::min(earliest, peer.earliest);
-    awaited_from_ = std::min(awaited_from_, peer.earliest - peer.to);
+    earliest = std::min(earliest, its_earliest);
+    awaited_from_ = std::min(awaited_from_, std::max(its_earliest, idle_until) - peer.to);
   }
-  earliest_anywhere_ = std::max(earliest_anywhere_, earliest);
+  earliest_anywhere_ = std::max({earliest_anywhere_, earliest, idle_until});
   return horizon;
 }
 

@@ -13,12 +13,18 @@ namespace simclock::engine {
 // journal/decisions/engine/quiet-promises.md.
 class QuietHorizon {
  public:
+  // What a worker has taken in, of the two things that can give it an earlier event.
+  struct Seen {
+    Stamp stamp = 0;
+    uint32_t news_version = 0;
+  };
+
   QuietHorizon(Exchange& exchange, const Lookaheads& lookaheads, WorkerId worker);
 
   [[nodiscard]] Duration chain_from(WorkerId other) const { return chains_[other]; }
 
-  // `next_event` takes in every packet up to the stamp `seen`.
-  Instant look(Instant clock, Instant next_event, Stamp seen);
+  // `next_event` allows for all that has been `seen`.
+  Instant look(Instant clock, Instant next_event, Seen seen);
 
   // The rest are as of the last look.
 
@@ -42,7 +48,8 @@ class QuietHorizon {
     Duration from;  // Along the shortest chain.
     Duration to;
     Instant clock;
-    Instant earliest;
+    Instant first_effect;  // Nothing that stems from what is known of it gets here before this.
+    Instant quiet_until;
     Stamp seen;
 
     [[nodiscard]] Instant promise() const;
@@ -56,6 +63,7 @@ class QuietHorizon {
   const std::atomic<Stamp>& stamp_;
   std::vector<Duration> chains_;
   std::vector<Peer> peers_;
+  Duration shortest_chain_ = kForever;
   Duration round_trip_ = kForever;
   Instant earliest_anywhere_ = kNotStarted;
   Instant awaited_from_ = kNotStarted;

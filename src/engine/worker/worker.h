@@ -48,7 +48,8 @@ class Worker final : private Forwarder::Exits {
  private:
   void start_guests(const GuestFactory& make_guest);
   void restore(const RestorePoint& point, const GuestFactory& make_guest);
-  void recall_news(const PieceLabels& labels);
+  // Gives that of all guests together.
+  News recall_news(const PieceLabels& labels);
   [[nodiscard]] uint32_t slot_of(GuestId guest) const;
 
   // A run that ends before its `stop_at` finishes as any other.
@@ -66,6 +67,8 @@ class Worker final : private Forwarder::Exits {
   void look_around();
   void receive_packets();
   void read_news();
+  // By the news of all guests together.
+  void bring_end_forward(const News& all);
   void hear_cues(const std::vector<scenario::CueId>& cues);
   void hear_of_services();
   void post_news(events::Topic topic, events::Sighting sighting);
@@ -100,7 +103,6 @@ class Worker final : private Forwarder::Exits {
   Instant horizon_ = kNotStarted;  // Every packet that is due before this is here.
   Instant end_;                    // For guests. The network goes on until it is empty.
   bool cut_short_by_failure_ = false;
-  uint32_t news_seen_ = 0;
 
   Instant permitted_until_ = kNotStarted;
   Instant permit_wanted_ = kNotStarted;

@@ -409,6 +409,22 @@ INSTANTIATE_TEST_SUITE_P(Ways, AReplayThatDiffers,
                                            std::tuple(kIsMute, kIsMuteAndStays, "left out"),
                                            std::tuple(kIsMuteAndStays, kIsMute, "told of an exit")));
 
+TEST(AReplay, DoesNotTakeAnotherHostsFailureForNewsOfItsOwn) {
+  scenario::Scenario scenario = line_of(2, {.duration = 3s}, 2ms, 1ms).scenario;
+  scenario.guests[0].processes[0].arguments = {"1000000", "190000000", "fail"};
+  const Plan plan = plan_for(scenario, 2, 1);
+  ASSERT_EQ(plan.workers.at(1).guests, std::vector<GuestId>{1});
+  TestCluster cluster(scenario, plan, {}, kStart + 200ms, kStart + 250ms);
+  const std::filesystem::path folder = ::testing::TempDir() + "simclock-failed-" + std::to_string(getpid());
+  const RestorePoint point = cluster.checkpoint(kStart + 200ms, folder).value();
+  await_clock(cluster, kStart + 250ms);
+  cluster.stand_in_for({1}, point, 1);
+  cluster.replace(kNever);
+  cluster.permit(kNever);
+  EXPECT_EQ(cluster.finish(), TestCluster(scenario, plan_for(scenario, 1, 1)).finish());
+  std::filesystem::remove_all(folder);
+}
+
 TEST(AReplay, IsToldIfItsTrafficWasNotKept) {
   const scenario::Scenario scenario = line_of(2, {.duration = 3s}, 2ms, 1ms).scenario;
   TestCluster cluster(scenario, plan_for(scenario, 2, 1), {}, kStart + 100ms, kStart + 500ms);

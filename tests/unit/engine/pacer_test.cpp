@@ -21,6 +21,24 @@ TEST(Pacer, ThatAgreesToTheLastSkipLeavesAPeerNoHorizonShortOfNever) {
   EXPECT_EQ(Pacer(second, layout, 1, Grid(0ns)).horizon(kStart, kNever), kNever);
 }
 
+// Worker 1 is a copier. What was booked for it has since given worker 2 an event at 1 ms, to which all have skipped.
+TEST(Pacer, ThatHearsOfASkipBeforeThePromisesBehindItGoesByTheShortestChain) {
+  const Plan plan{.workers = {{.host = 0}, {.host = 1}, {.host = 1}}, .neighbours = {{0, {1}}, {1, {0}}}};
+  const PlanLayout layout{
+      .lookahead = {{{{1, {.from_guests = 5us}}}, {{2, {.from_shared = 20us}}}, {{0, {.from_guests = 20us}}}},
+                    {.from_guests = 100ms}}};
+  const auto memory = Exchange::create(plan, 0, {});
+  Exchange exchange(plan, 0, memory);
+  for (const auto& [worker, promise] : {std::pair(1, 900us), std::pair(2, 50'000us)}) {
+    exchange.publish_clock(worker, kStart);
+    exchange.publish_quiet(worker, kStart + promise, 0);
+  }
+  Pacer pacer(exchange, layout, 0, Grid(0ns));
+  EXPECT_EQ(pacer.horizon(kStart, kNever) - kStart, 940us);
+  exchange.raise_idle_until(kStart + 1ms);
+  EXPECT_EQ(pacer.horizon(kStart, kNever) - kStart, 1020us);
+}
+
 // Three workers of one host, 20 µs apart, which have all begun.
 class QuietWorkers : public ::testing::Test {
  protected:
@@ -65,6 +83,16 @@ TEST_F(QuietWorkers, PromiseNothingOnceAPacketHasCome) {
   EXPECT_EQ(horizon(0, 6ms), 320us);
   send(2, 0);
   EXPECT_EQ(horizon(0, 6ms), 40us);
+}
+
+// A cue may give it an earlier event, to which an answer may come.
+TEST_F(QuietWorkers, LetNoneGoByItsNextEventWhileItHasNewsToRead) {
+  rest(1, 5ms);
+  rest(2, 7ms);
+  exchange_.publish_sighting(0, events::Sighting::for_sign(kStart - 99ms));
+  EXPECT_EQ(horizon(0, 6ms), 40us);
+  EXPECT_TRUE(pacers_[0].take_news());
+  EXPECT_EQ(horizon(0, 1ms), 1ms + 40us);
 }
 
 // Permits are asked for by the reported clock, so one that is ahead would let the run go too far past a silent host.
@@ -122,7 +150,7 @@ TEST_F(QuietWorkers, AreToldOfTheirTurnSomeTurnsAhead) {
   rest(1, 4ms);
   rest(2, 7ms);
   QuietHorizon quiet(exchange_, layout_.lookahead, 0);
-  quiet.look(kStart, kStart + 8ms, 0);
+  quiet.look(kStart, kStart + 8ms, {});
   const Awaited early = quiet.turns_before(kStart + 8ms + 20us, 2).value();
   EXPECT_EQ(early.worker, 1);
   EXPECT_EQ(early.clock, kStart + 6ms);
