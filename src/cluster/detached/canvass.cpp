@@ -122,7 +122,7 @@ std::optional<std::string> Canvass::hindrance() const {
   return std::nullopt;
 }
 
-std::optional<std::string> Canvass::lasting_failure() const {
+std::optional<Ending> Canvass::lasting_failure() const {
   // One host's tries show nothing of the others, which may only have waited.
   const std::map<HostId, HostId> voters = seat_voters(ledger_.electorates.back(), voters_of(votes_));
   const size_t failed = std::ranges::count_if(
@@ -133,11 +133,12 @@ std::optional<std::string> Canvass::lasting_failure() const {
   for (const auto& [position, news] : answers_) {
     tries += setbacks_of(news).failures;
     if (tries >= kMostFailedTries && have_enough_tried) {
-      return news.setbacks.reason;
+      return Ending{"failed", news.setbacks.reason, news.setbacks.cause};
     }
     deaths += setbacks_of(news).deaths;
     if (deaths >= kMostDeaths) {
-      return "hosts keep failing as soon as they coordinate the run; their agents may lack the memory for that";
+      return Ending{"failed",
+                    "hosts keep failing as soon as they coordinate the run; their agents may lack the memory for that"};
     }
   }
   return std::nullopt;

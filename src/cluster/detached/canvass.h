@@ -5,6 +5,7 @@
 
 #include "cluster/coordinator/driving/site.h"
 #include "cluster/protocol/election.h"
+#include "cluster/results/documents.h"
 
 namespace simclock::cluster {
 
@@ -41,7 +42,7 @@ class Canvass {
   // Why the last coordinator could not go on, unless one has committed anything since.
   [[nodiscard]] std::optional<std::string> hindrance() const;
   // Why the run has failed, if too many have tried in vain since it last got further.
-  [[nodiscard]] std::optional<std::string> lasting_failure() const;
+  [[nodiscard]] std::optional<Ending> lasting_failure() const;
 
  private:
   [[nodiscard]] bool has_quorum_where(const std::function<bool(const Ledger&)>& holds) const;

@@ -227,8 +227,9 @@ void Caretaker::look_for_coordinator(const std::stop_token& stop) {
       commit({static_cast<uint32_t>(random_id()), as_it_is}, found, stop);
     }
   } else if (const auto failure = found.lasting_failure()) {
-    commit(end_of_term(custody.term, {.summary = to_json_text(Summary{.status = "failed", .reason = *failure})}), found,
-           stop);
+    Summary last_word;
+    last_word.end_as(*failure);
+    commit(end_of_term(custody.term, {.summary = to_json_text(last_word)}), found, stop);
   } else if (!is_being_voted_on(found) || ++looks_at_ballot_ > kMostLooksAtBallot) {
     take_over(found);
   }
@@ -313,6 +314,7 @@ void Caretaker::note_setback(const Summary& summary, const Ledger& newest) {
   }
   setbacks_.version = newest.version;
   setbacks_.reason = summary.reason;
+  setbacks_.cause = summary.cause;
   if (summary.remedy == Remedy::kMoreHosts) {
     ++setbacks_.waits;
     // A try that gets as far as a commit lengthens the ledger, and may run guests for long. The rest ends early if the

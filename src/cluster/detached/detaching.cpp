@@ -28,8 +28,7 @@ void take_over_account(Summary& summary, const std::string& json, bool is_last_w
   const auto told = from_json_text<Summary>(json, "the coordinator's summary");
   // One coordinator's end is not the run's, until a ledger says so.
   if (is_last_word && !told.ended) {
-    summary.status = told.status;
-    summary.reason = told.reason;
+    summary.end_as(told.ending());
   }
   for (const std::string& finding : told.rechecked) {
     add_finding(summary, finding);
@@ -55,9 +54,7 @@ class Mirror {
  public:
   Mirror(ResultsFolder& folder, Summary summary, const Invocation& invocation)
       : folder_(folder), summary_(std::move(summary)), invocation_(invocation), last_line_(folder.last_progress()) {
-    summary_.status = "running";
-    summary_.reason.clear();
-    summary_.cause = FailureCause::kOther;
+    summary_.end_as({"running"});
     summary_.detached = true;
     folder_.write(summary_);
   }
@@ -218,8 +215,7 @@ Summary detach_run(Invocation invocation, const std::function<Summary(const Invo
   Onlooker onlooker(summary.cluster_file, folder.path(), summary.run);
   leave_to_hosts(onlooker, summary);
   if (!summary.ended) {
-    summary.status = "running";
-    summary.reason.clear();
+    summary.end_as({"running"});
     summary.detached = true;
     folder.write(summary);
     await_deputy(onlooker);

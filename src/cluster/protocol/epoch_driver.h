@@ -96,8 +96,8 @@ class EpochDriver {
   // Does nothing more if one is on its way.
   void checkpoint_soon() { next_checkpoint_ = {}; }
 
-  // A host's refusal of files that the epoch cannot do without.
-  [[nodiscard]] std::optional<Shortage> refusal() const;
+  // Hosts' refusals of files that the epoch cannot do without.
+  [[nodiscard]] std::vector<Shortage> refusals() const;
   // After a shortage of disk. The epoch does nothing more but free what it can for the next.
   void make_room() { is_cramped_ = true; }
   [[nodiscard]] bool is_cramped() const { return is_cramped_; }

@@ -71,18 +71,17 @@ std::optional<CopyCount> EpochDriver::count_copies() const {
   return count;
 }
 
-std::optional<Shortage> EpochDriver::refusal() const {
-  if (const auto host = restore_.refused_by()) {
-    return Shortage{*host, Shortage::Of::kDisk, "its disk has no room for its guests' part of the checkpoint"};
-  }
-  if (const auto host = repair_.refused_by()) {
-    return Shortage{*host, Shortage::Of::kCopies,
-                    "its disk has no room for second copies of the records and checkpoint"};
-  }
-  if (const auto host = final_files_.refused_by()) {
-    return Shortage{*host, Shortage::Of::kRecords, "its disk has no room for second copies of the guests' files"};
-  }
-  return std::nullopt;
+std::vector<Shortage> EpochDriver::refusals() const {
+  std::vector<Shortage> refusals;
+  const auto add = [&](const Hosts& hosts, Shortage::Of of, const char* what) {
+    for (const HostId host : hosts) {
+      refusals.push_back({of, host, fmt::format("its disk has no room for {}", what)});
+    }
+  };
+  add(restore_.refused_by(), Shortage::Of::kDisk, "its guests' part of the checkpoint");
+  add(repair_.refused_by(), Shortage::Of::kCopies, "second copies of the records and checkpoint");
+  add(final_files_.refused_by(), Shortage::Of::kFinalFiles, "second copies of the guests' files");
+  return refusals;
 }
 
 // A plan that starts from time 0 takes the room of all checkpoints as free.

@@ -47,10 +47,12 @@ uint64_t FinalFiles::bytes() const {
   return bytes;
 }
 
-std::optional<HostId> FinalFiles::refused_by() const {
-  const auto refused =
-      std::ranges::find_if(shares_, [](const auto& share) { return share.second.delivery.refused_by().has_value(); });
-  return refused == shares_.end() ? std::nullopt : refused->second.delivery.refused_by();
+Hosts FinalFiles::refused_by() const {
+  Hosts hosts;
+  for (const auto& [owner, share] : shares_) {
+    hosts.insert(share.delivery.refused_by().begin(), share.delivery.refused_by().end());
+  }
+  return hosts;
 }
 
 std::optional<Outcome> FinalFiles::joint_outcome() const {

@@ -22,7 +22,7 @@ class FinalFiles {
   [[nodiscard]] size_t hosts_done() const { return shares_.size(); }
   [[nodiscard]] uint64_t bytes() const;
   // A host that had no room for its copies.
-  [[nodiscard]] std::optional<HostId> refused_by() const;
+  [[nodiscard]] Hosts refused_by() const;
   // Once every runner is done, and every file has its copies.
   [[nodiscard]] std::optional<Outcome> joint_outcome() const;
 

@@ -231,11 +231,13 @@ void Leader::on_notice(HostId host, const Notice& notice) {
     }
   } else if (notice.epoch == epoch_) {
     dispatch(host, notice);
-  } else if (const auto* late = std::get_if<Trouble>(&notice.body);
-             late != nullptr && election_ &&
-             (late->kind == Trouble::Kind::kWorker || late->kind == Trouble::Kind::kCannotReplay)) {
-    // Its links closed with its workers, and another host was quicker to report that.
-    roster_.forget_cuts(host);
+  } else if (const auto* late = std::get_if<Trouble>(&notice.body); late != nullptr && election_) {
+    if (const auto shortage = shortage_in(host, *late)) {
+      recovery_.room().on_late_shortage(*shortage);
+    } else if (late->kind == Trouble::Kind::kWorker || late->kind == Trouble::Kind::kCannotReplay) {
+      // Its links closed with its workers, and another host was quicker to report that.
+      roster_.forget_cuts(host);
+    }
   }
   if (!is_for_roll_call(notice)) {
     advance();
@@ -706,6 +708,10 @@ void Leader::start_driver(const Election& election, History history) {
     return await_missing_hosts({Obstacle::Kind::kNoRunner, "no host can run the guests: " + *why});
   }
   roster_.stocks().recall(history.manifest);
+  if (const Decision decision = recovery_.room().judge(team, history); !std::holds_alternative<GoOn>(decision)) {
+    act(decision);
+    return advance();
+  }
   if (recovery_.fallback().apply(election, history, epoch_, hosts_to_search())) {
     // Twice as far, so that no more than half of all work is ever repeated for a lack of room.
     const Instant reached = std::max(recoveries_.high_water(), history.ledger.shown_until);
@@ -778,12 +784,11 @@ void Leader::advance_driver(EpochDriver& driver) {
     copies_left_.reset();
     away_with_copies_.clear();
   }
+  for (const Shortage& refusal : driver.refusals()) {
+    act(recovery_.room().on_shortage(driver, refusal));
+  }
   if (driver.has_made_room()) {
     return call_election();
-  }
-  if (const auto refusal = driver.refusal(); refusal && !driver.is_cramped()) {
-    act(recovery_.room().on_shortage(driver, *refusal));
-    return advance();
   }
   // Only a commit settles which of the earlier ledgers this coordinator goes on from. Another run's results become
   // this one's only once it is sure to have all that it needs.

@@ -31,16 +31,11 @@ void RecoveryPolicy::begin_epoch(const engine::Plan& plan) {
 Decision RecoveryPolicy::on_trouble(const Scene& scene, HostId host, const Trouble& trouble) {
   const std::string cause = blame(host, trouble.reason);
   const Decision unfit = Verdict{Verdict::Kind::kUnfit, cause};
-  const auto short_of = [&](Shortage::Of what) {
-    return scene.driver != nullptr ? room_.on_shortage(*scene.driver, {host, what, trouble.reason}) : GoOn{};
-  };
   switch (trouble.kind) {
     case Trouble::Kind::kShortOfMemory:
-      return short_of(Shortage::Of::kMemory);
     case Trouble::Kind::kShortOfDisk:
-      return short_of(Shortage::Of::kDisk);
     case Trouble::Kind::kShortForRecords:
-      return short_of(Shortage::Of::kRecords);
+      return scene.driver != nullptr ? room_.on_shortage(*scene.driver, shortage_in(host, trouble).value()) : GoOn{};
     case Trouble::Kind::kOtherProgram:
       return scene.nothing_has_run() ? unfit : bar(host, cause);
     case Trouble::Kind::kHost:

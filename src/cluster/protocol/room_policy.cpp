@@ -2,64 +2,81 @@
 
 #include <fmt/format.h>
 
-#include <numeric>
+#include <algorithm>
+#include <limits>
 
 #include "base/disk_reserve.h"
+#include "base/error.h"
+#include "base/overloaded.h"
+#include "cluster/protocol/room_judge.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {
-namespace {
-
-uint64_t bytes_of(const std::vector<StoredFile>& files) {
-  return std::transform_reduce(files.begin(), files.end(), uint64_t{0}, std::plus{},
-                               [](const StoredFile& file) { return file.length; });
-}
-
-}  // namespace
 
 Decision RoomPolicy::on_shortage(const EpochDriver& driver, const Shortage& shortage) {
+  unjudged_.insert(shortage);
   if (driver.is_cramped()) {
     return GoOn{};
   }
-  const bool of_memory = shortage.of == Shortage::Of::kMemory;
-  const bool is_of_guests = shortage.is_of_guests();
-  if (is_of_guests) {
-    roster_.stocks().note_lack_of_room_for_guests();
-  } else if (shortage.of == Shortage::Of::kRecords) {
-    roster_.stocks().note_lack_of_room_for_records(shortage.host);
+  members_ = driver.team().members;
+  if (driver.proposal().ledger.checkpoint.epoch == driver.team().epoch && !driver.proposal().manifest.pieces.empty()) {
+    shortages_.forget_earlier();
   }
   const std::string cause = blame(shortage.host, shortage.reason);
-  const Instant shown_until = driver.proposal().ledger.shown_until;
-  // The room of hosts that stall is better than too little.
-  for (const HostId host : roster_.where(&HostStanding::is_avoided)) {
-    roster_.of(host).stalls.stop_avoiding();
-    shortages_.start_over();
-  }
-  if (driver.proposal().ledger.checkpoint.epoch == driver.team().epoch && !driver.proposal().manifest.pieces.empty()) {
-    shortages_.forget_last();
-  }
-  const bool is_hopeless = shortages_.is_hopeless(shortage, shown_until);
-  if (is_hopeless && is_of_guests && roster_.lift_bars(shown_until)) {
-    shortages_.start_over();
-  } else if (is_hopeless) {
-    const Hosts& members = driver.team().members;
-    if (shortage.of == Shortage::Of::kCopies && roster_.stocks().is_filled_by_others(shortage.host)) {
-      return LeaveOut{shortage.host, shortage.reason, true};
-    }
-    if (of_memory || !would_fit_without_checkpoint(driver, shortage)) {
-      // Its disk is much smaller or fuller than the others', which can go on without it.
-      if (shortage.of == Shortage::Of::kRecords && !roster_.stocks().roomy_among(members).contains(shortage.host)) {
-        return LeaveOut{shortage.host, shortage.reason, true};
-      }
-      return failure_for(driver, shortage);
-    }
-    fallback_.give_up_for_room();
-    shortages_.start_over();
-  }
-  return of_memory ? Decision(Restart{host_name(shortage.host), cause}) : MakeRoom{shortage.host, cause};
+  return shortage.of == Shortage::Of::kMemory ? Decision(Restart{host_name(shortage.host), cause})
+                                              : MakeRoom{shortage.host, cause};
 }
 
-// No write is refused for the limit, so no plan can hold back the records.
+// If another fault ended the epoch, the next may keep its plan. To meet this again would then prove nothing.
+void RoomPolicy::on_late_shortage(const Shortage& shortage) {
+  if (!unjudged_.empty()) {
+    unjudged_.insert(shortage);
+  }
+}
+
+Decision RoomPolicy::judge(const Team& team, const History& history) {
+  std::set<Shortage> met = std::exchange(unjudged_, {});
+  std::ranges::for_each(met, std::bind_front(&StockBook::note_shortage, &roster_.stocks()));
+  std::erase_if(met, [&](const Shortage& each) { return !team.members.contains(each.host); });
+  if (met.empty()) {
+    return GoOn{};
+  }
+  // The room of hosts that stall is better than too little.
+  const Hosts avoided = roster_.where(&HostStanding::is_avoided);
+  std::ranges::for_each(avoided, [this](HostId host) { roster_.of(host).stalls.stop_avoiding(); });
+  if (!avoided.empty() || !std::ranges::includes(members_, team.members)) {
+    shortages_.forget_earlier();
+  }
+  std::set<Shortage> hopeless = shortages_.count(met, history.ledger.shown_until);
+  std::ranges::copy_if(met, std::inserter(hopeless, hopeless.end()), [this](const Shortage& each) {
+    return has_more_records_than(policy_.limits, roster_.stocks().of(each.host));
+  });
+  if (hopeless.empty()) {
+    return GoOn{};
+  }
+  if (std::ranges::any_of(hopeless, &Shortage::is_of_guests) && roster_.lift_bars(history.ledger.shown_until)) {
+    shortages_.start_over();
+    return GoOn{};
+  }
+  Hosts away = roster_.where(&HostStanding::is_listed);
+  std::erase_if(away, [this](HostId host) { return roster_.is_connected(host); });
+  const auto least_fill = [this](const Hosts& hosts) {
+    try {
+      return io_.least_fill(hosts, {});
+    } catch (const InputError&) {
+      return std::numeric_limits<double>::infinity();
+    }
+  };
+  return std::visit(Overloaded{[this](GiveUpCheckpoint) -> Decision {
+                                 fallback_.give_up_for_room();
+                                 shortages_.start_over();
+                                 return GoOn{};
+                               },
+                               [](auto ruling) -> Decision { return ruling; }},
+                    judge_room({std::move(hopeless), team.members, std::move(away), team.voters, roster_.stocks(),
+                                history, policy_, least_fill}));
+}
+
 Decision RoomPolicy::review_stock(const EpochDriver& driver, HostId host) {
   const Stock& stock = *roster_.stocks().of(host);
   // Freeing takes a checkpoint, so it must come while one still fits.
@@ -72,61 +89,9 @@ Decision RoomPolicy::review_stock(const EpochDriver& driver, HostId host) {
       driver.proposal().ledger.outcome) {
     return GoOn{};
   }
-  const Shortage shortage{host, Shortage::Of::kDisk,
-                          fmt::format("it has {} of the run, which is more than the run's --disk of {}",
-                                      scenario::format_bytes(bytes_of_run(stock)), scenario::format_bytes(most))};
-  return bytes_of_logs(stock) > most ? failure_for(driver, shortage) : on_shortage(driver, shortage);
-}
-
-Verdict RoomPolicy::failure_for(const EpochDriver& driver, const Shortage& shortage) const {
-  const size_t members = driver.team().members.size();
-  Hosts away = roster_.where(&HostStanding::is_listed);
-  std::erase_if(away, [this](HostId host) { return roster_.is_connected(host); });
-  // Whatever was refused last is seldom what has taken the room.
-  const Stock* stock = shortage.of == Shortage::Of::kMemory ? nullptr : roster_.stocks().of(shortage.host);
-  const bool is_over_limit =
-      stock != nullptr && policy_.limits.disk_bytes > 0 && bytes_of_run(*stock) > policy_.limits.disk_bytes;
-  const std::optional<std::string> records = stock != nullptr ? blame_on_records(*stock) : std::nullopt;
-  const bool is_true_too = is_over_limit || shortage.of == Shortage::Of::kCopies;
-  const std::string reason = !records ? shortage.reason : is_true_too ? shortage.reason + "; " + *records : *records;
-  Verdict verdict{
-      Verdict::Kind::kFailed,
-      fmt::format("the run does not fit on {} host{} ({}){}; once there is room, `simclock resume` can go on", members,
-                  members == 1 ? "" : "s", blame(shortage.host, reason),
-                  away.empty() ? "" : ", and has lost " + host_names(away)),
-      shortage.is_of_guests() && !may_have_room(away, driver) ? Remedy::kNone : Remedy::kMoreHosts};
-  verdict.cause = shortage.of == Shortage::Of::kMemory ? FailureCause::kFullMemory : FailureCause::kFullDisks;
-  return verdict;
-}
-
-// By what they last said. One that this coordinator has never heard from may have any amount.
-bool RoomPolicy::may_have_room(const Hosts& away, const EpochDriver& driver) const {
-  constexpr double kEmptier = 0.9;
-  if (away.empty() || std::ranges::any_of(away, [this](HostId host) {
-        return roster_.stocks().of(host) == nullptr || roster_.stocks().is_filled_by_others(host);
-      })) {
-    return !away.empty();
-  }
-  Hosts all = driver.team().members;
-  all.insert(away.begin(), away.end());
-  return io_.least_fill(all, {}) <= std::max(engine::kFullHost, kEmptier * io_.least_fill(driver.team().members, {}));
-}
-
-// What was saved of a run that does not repeat rests on its checkpoint.
-bool RoomPolicy::would_fit_without_checkpoint(const EpochDriver& driver, const Shortage& shortage) const {
-  const History& history = driver.proposal();
-  const Hosts& members = driver.team().members;
-  if (!policy_.repeatable || history.manifest.pieces.empty()) {
-    return false;
-  }
-  if (shortage.of == Shortage::Of::kRecords) {
-    const Stock* stock = roster_.stocks().of(shortage.host);
-    return stock != nullptr && bytes_of_checkpoints(*stock) > kDiskReserve;
-  }
-  // At most one host's logs lack a copy.
-  return shortage.of == Shortage::Of::kCopies
-             ? bytes_of(history.manifest.pieces) * members.size() >= bytes_of(history.ledger.logs())
-             : io_.least_fill(members, {}) <= engine::kFullHost;
+  return on_shortage(driver, {Shortage::Of::kDisk, host,
+                              fmt::format("it has {} of the run, which is more than the run's --disk of {}",
+                                          scenario::format_bytes(bytes_of_run(stock)), scenario::format_bytes(most))});
 }
 
 // Sizes are only estimates, so a move may gain nothing.

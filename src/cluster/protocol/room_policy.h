@@ -6,7 +6,8 @@
 
 namespace simclock::cluster {
 
-// Answers a lack of memory or disk: with another plan, and at worst without the checkpoint.
+// Answers a lack of memory or disk. A shortage only stops its epoch. What follows is decided once, in the next
+// election, since each host takes stock before it promises.
 class RoomPolicy {
  public:
   RoomPolicy(const Policy& policy, ProtocolIo& io, Roster& roster, CheckpointFallback& fallback)
@@ -14,20 +15,23 @@ class RoomPolicy {
 
   void begin_epoch(const engine::Plan& plan) { shortages_.begin_epoch(plan); }
   Decision on_shortage(const EpochDriver& driver, const Shortage& shortage);
+  // During an election, about the epoch before it.
+  void on_late_shortage(const Shortage& shortage);
+  // For the hosts that an election has brought together. Unless the run is to go on with them all, the answer is a
+  // LeaveOut or a Verdict.
+  Decision judge(const Team& team, const History& history);
   // After the host has taken stock.
   Decision review_stock(const EpochDriver& driver, HostId host);
   // After each try at a checkpoint. Returns whether guests are to move, so that the next one fits.
   bool moves_to_make_room(const EpochDriver& driver);
 
  private:
-  [[nodiscard]] Verdict failure_for(const EpochDriver& driver, const Shortage& shortage) const;
-  [[nodiscard]] bool may_have_room(const Hosts& away, const EpochDriver& driver) const;
-  [[nodiscard]] bool would_fit_without_checkpoint(const EpochDriver& driver, const Shortage& shortage) const;
-
   const Policy& policy_;
   ProtocolIo& io_;
   Roster& roster_;
   CheckpointFallback& fallback_;
+  std::set<Shortage> unjudged_;
+  Hosts members_;  // Of the epoch that met those.
   Shortages shortages_;
   uint32_t moves_for_room_ = 0;  // Since a checkpoint last fitted.
 };

@@ -13,12 +13,18 @@
 namespace simclock::cluster {
 namespace {
 
+constexpr double kClearlyLarger = 1.25;
+
 uint64_t bytes_under(const Stock& stock, std::string_view prefix) {
   uint64_t bytes = 0;
   for (const auto& [name, length] : stock.inventory) {
     bytes += name.starts_with(prefix) ? length : 0;
   }
   return bytes;
+}
+
+uint64_t capacity_of(const Stock& stock) {
+  return std::min(stock.disk_size_bytes, stock.disk_free_bytes + bytes_of_run(stock));
 }
 
 }  // namespace
@@ -54,6 +60,10 @@ Stock within(const RoomLimits& limits, Stock stock) {
   return stock;
 }
 
+bool has_more_records_than(const RoomLimits& limits, const Stock* stock) {
+  return stock != nullptr && limits.disk_bytes > 0 && bytes_of_logs(*stock) > limits.disk_bytes;
+}
+
 std::optional<std::string> blame_on_records(const Stock& stock) {
   const uint64_t logs = bytes_of_logs(stock);
   if (logs <= bytes_of_run(stock) / 2 || !matters_beside(logs, stock.disk_size_bytes)) {
@@ -83,9 +93,10 @@ void StockBook::note(HostId host, Stock stock) {
     known.block_bytes = size.block_bytes;
     sized_at_[guest] = std::max(sized_at_[guest], stock.clock);
   }
-  // The stock that was too little may have been from before the disk filled.
-  too_little_[host] = std::min(too_little_[host], stock.disk_free_bytes);
-  stock.disk_free_bytes -= too_little_[host];
+  if (const auto small = too_small_.find(host);
+      small != too_small_.end() && capacity_of(stock) > small->second * kClearlyLarger) {
+    too_small_.erase(small);
+  }
   stocks_[host] = std::move(stock);
 }
 
@@ -97,9 +108,10 @@ void StockBook::recall(const CheckpointManifest& manifest) {
   }
 }
 
-void StockBook::note_lack_of_room_for_records(HostId host) {
-  if (const auto stock = stocks_.find(host); stock != stocks_.end()) {
-    too_little_[host] += std::exchange(stock->second.disk_free_bytes, 0);
+void StockBook::note_shortage(const Shortage& shortage) {
+  has_run_short_ |= shortage.is_of_guests();
+  if (const Stock* stock = of(shortage.host); stock != nullptr && shortage.of == Shortage::Of::kFinalFiles) {
+    too_small_[shortage.host] = capacity_of(*stock);
   }
 }
 
@@ -115,9 +127,10 @@ Hosts StockBook::roomy_among(const Hosts& hosts) const {
   }
   std::ranges::sort(free);
   Hosts roomy = hosts;
-  std::erase_if(
-      roomy, [&](HostId host) { return of(host) != nullptr && of(host)->disk_free_bytes < free[free.size() / 2] / 2; });
-  return roomy;
+  std::erase_if(roomy, [&](HostId host) {
+    return too_small_.contains(host) || (of(host) != nullptr && of(host)->disk_free_bytes < free[free.size() / 2] / 2);
+  });
+  return roomy.empty() ? hosts : roomy;
 }
 
 bool StockBook::is_filled_by_others(HostId host) const {
@@ -126,7 +139,7 @@ bool StockBook::is_filled_by_others(HostId host) const {
   if (stock == nullptr) {
     return false;
   }
-  return stock->disk_free_bytes + bytes_of_run(*stock) < stock->disk_size_bytes / kSmallPart;
+  return capacity_of(*stock) < stock->disk_size_bytes / kSmallPart;
 }
 
 }  // namespace simclock::cluster

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/protocol/shortages.h"
 #include "cluster/protocol/stock.h"
 
 namespace simclock::cluster {
@@ -14,6 +15,8 @@ uint64_t bytes_of_logs(const Stock& stock);
 uint64_t bytes_of_run(const Stock& stock);
 // As if the host had no more room than the limits leave the run.
 Stock within(const RoomLimits& limits, Stock stock);
+// No write is refused for the limit, so no plan can hold back the records. `stock` may be null.
+bool has_more_records_than(const RoomLimits& limits, const Stock* stock);
 // Nothing unless they take most of what the run has on the host.
 std::optional<std::string> blame_on_records(const Stock& stock);
 
@@ -23,21 +26,21 @@ class StockBook {
   void note(HostId host, Stock stock);
   // For a coordinator that has not seen the guests run.
   void recall(const CheckpointManifest& manifest);
-  void note_lack_of_room_for_guests() { has_run_short_ = true; }
-  // What is left on its disk no longer counts as free, so that nothing more is placed there.
-  void note_lack_of_room_for_records(HostId host);
+  // Once its host has taken stock again.
+  void note_shortage(const Shortage& shortage);
 
   [[nodiscard]] const Stock* of(HostId host) const;
   [[nodiscard]] const GuestSizes& sizes() const { return sizes_; }
   [[nodiscard]] bool has_run_short() const { return has_run_short_; }
-  // Those whose disks have at least half as much free as is typical.
+  // Those whose disks have at least half as much free as is typical, and have not proved too small for guests' final
+  // files.
   [[nodiscard]] Hosts roomy_among(const Hosts& hosts) const;
   // The run has or could have only a small part of the host's disk.
   [[nodiscard]] bool is_filled_by_others(HostId host) const;
 
  private:
   std::map<HostId, Stock> stocks_;
-  std::map<HostId, uint64_t> too_little_;  // For records.
+  std::map<HostId, uint64_t> too_small_;  // What the run could have of each disk that refused final files.
   GuestSizes sizes_;
   std::map<GuestId, Instant> sized_at_;
   bool has_run_short_ = false;

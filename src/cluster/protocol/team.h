@@ -100,8 +100,8 @@ class Delivery {
 
   // Returns whether the answer is to this delivery.
   bool take(HostId host, const Obtained& answer) {
-    if (answer.id == id_ && !answer.missing) {
-      refused_by_ = awaited_.erase(host) > 0 && !answer.fits ? host : refused_by_;
+    if (answer.id == id_ && !answer.missing && awaited_.erase(host) > 0 && !answer.fits) {
+      refused_by_.insert(host);
     }
     return answer.id == id_;
   }
@@ -109,14 +109,14 @@ class Delivery {
   [[nodiscard]] uint64_t id() const { return id_.value_or(0); }
   [[nodiscard]] bool sent() const { return id_.has_value(); }
   [[nodiscard]] bool answered() const { return sent() && awaited_.empty(); }
-  [[nodiscard]] bool done() const { return answered() && !refused_by_; }
-  // A host that had no room for its files.
-  [[nodiscard]] std::optional<HostId> refused_by() const { return refused_by_; }
+  [[nodiscard]] bool done() const { return answered() && refused_by_.empty(); }
+  // Those that had no room for their files.
+  [[nodiscard]] const Hosts& refused_by() const { return refused_by_; }
 
  private:
   std::optional<uint64_t> id_;
   Hosts awaited_;
-  std::optional<HostId> refused_by_;
+  Hosts refused_by_;
 };
 
 }  // namespace simclock::cluster

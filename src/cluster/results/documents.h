@@ -16,6 +16,15 @@
 
 namespace simclock::cluster {
 
+// How a run stands. Whoever passes on one of these passes on all.
+struct Ending {
+  std::string status;
+  std::string reason;
+  FailureCause cause = FailureCause::kOther;
+
+  bool operator==(const Ending&) const = default;
+};
+
 // summary.json
 struct Summary {
   struct Packets {
@@ -107,6 +116,13 @@ struct Summary {
   Remedy remedy = Remedy::kNone;
   std::optional<std::set<GuestId>> finished_guests;  // Once the outcome is known.
   std::vector<std::string> missing_files;
+
+  [[nodiscard]] Ending ending() const { return {status, reason, cause}; }
+  void end_as(Ending ending) {
+    status = std::move(ending.status);
+    reason = std::move(ending.reason);
+    cause = ending.cause;
+  }
 };
 
 // The one test of success: the run has completed, and each of its checks has been made and has passed.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/protocol/remedy.h"
 #include "cluster/protocol/vote.h"
 #include "cluster/transport/socket.h"
 
@@ -40,11 +41,12 @@ struct Setbacks {
   Instant final_until;
   Version version;  // Of the newest ledger, after the last of them.
   std::string reason;
+  FailureCause cause = FailureCause::kOther;
 
   [[nodiscard]] bool still_count(const Ledger& newest) const {
     return final_until >= newest.final_until() && version.epoch.number >= newest.custody.since;
   }
-  SIMCLOCK_FIELDS(failures, waits, deaths, final_until, version, reason)
+  SIMCLOCK_FIELDS(failures, waits, deaths, final_until, version, reason, SinceFormat(12, cause))
 };
 
 struct CaretakerNews {

@@ -243,6 +243,8 @@ def test_a_detached_run_does_not_wait_for_a_lost_host_whose_disk_is_too_small_to
     summary = attached.wait(status=1).summary
     assert summary["status"] == "failed" and not summary["detached"]
     assert "does not fit on 3 hosts" in summary["reason"] and "has lost host1" in summary["reason"]
+    collected = rig.collect(simclock.fresh_path("collected"), run=summary["run"]).wait(status=None).summary
+    assert summary["cause"] == collected["cause"] == "full_disks"
 
 
 def test_a_detached_run_that_waits_for_room_says_so_and_takes_a_larger_host(simclock, make_rig, hoarders):

@@ -300,6 +300,15 @@ def test_a_run_whose_files_do_not_fit_twice_fails_clearly_and_resumes(make_rig):
     wait_for(lambda: all(len(live_glob(rig.data(host), "runs/*/files/*")) == 1 for host in rig.hosts), "tidy hosts")
 
 
+def test_equal_hosts_that_are_all_too_small_all_stay(make_rig):
+    rig = make_rig(4)
+    for host in rig.hosts:
+        rig.resize_disk(host, "60m")
+    run = rig.start(random_writers(32 * MIB, 4), checkpoint_every="1h", host_timeout="1h").wait(1)
+    assert "does not fit on 4 hosts" in run.summary["reason"] and run.summary["cause"] == "full_disks"
+    assert [host["state"] for host in run.hosts] == ["member"] * 4
+
+
 def test_discard_asks_first_and_takes_a_whole_study(simclock, tmp_path):
     simclock("run", simclock.scenario_file(random_writers(100)), seeds="1..2", hosts=2, cores=1, out="study")
     for answer, status, left in [("n\n", 1, 2), ("y\n", 0, 0)]:

@@ -68,8 +68,9 @@ TEST(Canvass, PassesOverHostsThatHaveFailedAndGivesUpUnlessTheRunGetsFurther) {
     setbacks.final_until = kStart + 1s;
     setbacks.version = ledger_of(answers[next]).version;
     setbacks.reason = "both copies";
+    setbacks.cause = FailureCause::kFullDisks;
   }
-  EXPECT_EQ(Canvass(answers).lasting_failure(), "both copies");
+  EXPECT_EQ(Canvass(answers).lasting_failure(), (Ending{"failed", "both copies", FailureCause::kFullDisks}));
   ++ledger_of(answers[0]).version.sequence;
   ledger_of(answers[0]).shown_until += 1s;
   EXPECT_EQ(Canvass(answers).lasting_failure(), std::nullopt);

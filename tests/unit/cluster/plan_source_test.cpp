@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "cluster/protocol/shortages.h"
 #include "scenario/load.h"
 
 namespace simclock::cluster {
@@ -99,19 +98,6 @@ size_t workers_of_a_site_on_a_slow_host(bool is_crowded) {
 TEST(AMoveForSpeed, SplitsNoSiteAmongWorkersThatWaitForTheirCores) {
   EXPECT_GT(workers_of_a_site_on_a_slow_host(false), 1U);
   EXPECT_LE(workers_of_a_site_on_a_slow_host(true), 1U);
-}
-
-TEST(AShortage, IsNotHopelessForOneThatWasOvercome) {
-  for (const bool was_overcome : {false, true}) {
-    Shortages shortages;
-    const Shortage shortage{0, Shortage::Of::kRecords};
-    EXPECT_FALSE(shortages.is_hopeless(shortage, kStart));
-    shortages.begin_epoch({});
-    if (was_overcome) {
-      shortages.forget_last();
-    }
-    EXPECT_NE(shortages.is_hopeless(shortage, kStart + 1h), was_overcome);
-  }
 }
 
 }  // namespace

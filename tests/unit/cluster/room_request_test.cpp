@@ -27,13 +27,24 @@ TEST(StockBook, GuestsThatRepeatTheirPastKeepTheirSizeUntilTheyPassIt) {
 
 TEST(StockBook, ADiskThatWasFullForAMomentHasItsRoomAgain) {
   StockBook book;
-  book.note(0, {.disk_free_bytes = 3000});
-  book.note_lack_of_room_for_records(0);
-  book.note(0, {.disk_free_bytes = 3000});
-  EXPECT_EQ(book.of(0)->disk_free_bytes, 0U);
-  book.note(0, {.disk_free_bytes = 2});
-  book.note(0, {.disk_free_bytes = 3000});
-  EXPECT_EQ(book.of(0)->disk_free_bytes, 2998U);
+  book.note(1, {.disk_size_bytes = 4000, .disk_free_bytes = 3000});
+  book.note(0, {.disk_size_bytes = 4000, .disk_free_bytes = 2});
+  book.note_shortage({Shortage::Of::kRecords, 0});
+  EXPECT_EQ(book.roomy_among({0, 1}), Hosts{1});
+  book.note(0, {.disk_size_bytes = 4000, .disk_free_bytes = 3000});
+  EXPECT_EQ(book.of(0)->disk_free_bytes, 3000U);
+  EXPECT_EQ(book.roomy_among({0, 1}), (Hosts{0, 1}));
+}
+
+TEST(StockBook, ADiskThatRefusedFinalFilesIsPassedOverUntilItHasMoreRoom) {
+  StockBook book;
+  book.note(0, {.disk_size_bytes = 4000, .disk_free_bytes = 2000});
+  book.note(1, {.disk_size_bytes = 4000, .disk_free_bytes = 3000});
+  book.note_shortage({Shortage::Of::kFinalFiles, 0});
+  book.note(0, {.disk_size_bytes = 4000, .disk_free_bytes = 2000});
+  EXPECT_EQ(book.roomy_among({0, 1}), Hosts{1});
+  book.note(0, {.disk_size_bytes = 4000, .disk_free_bytes = 3000});
+  EXPECT_EQ(book.roomy_among({0, 1}), (Hosts{0, 1}));
 }
 
 TEST(StockBook, ACoordinatorThatResumesKnowsTheCheckpointsSizes) {

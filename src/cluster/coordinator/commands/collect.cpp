@@ -74,12 +74,12 @@ bool lack_last_ledger(const AddressBook& hosts, std::vector<Contact>& contacts) 
 }
 
 // Why a detached run has failed, if it has.
-std::optional<std::string> failure_in(const Custody& custody) {
+std::optional<Ending> failure_in(const Custody& custody) {
   if (custody.last_word.summary.empty()) {
     return std::nullopt;
   }
   const auto told = from_json_text<Summary>(custody.last_word.summary, "the coordinator's summary");
-  return told.status == "failed" && !told.ended ? std::optional(told.reason) : std::nullopt;
+  return told.status == "failed" && !told.ended ? std::optional(told.ending()) : std::nullopt;
 }
 
 void describe_collected(Summary& summary, const Ledger& ledger, const scenario::Scenario& scenario, bool whole) {
@@ -92,11 +92,9 @@ void describe_collected(Summary& summary, const Ledger& ledger, const scenario::
     summary.detached = false;
     summary.coordinator.clear();
   } else if (const auto failure = failure_in(ledger.custody); failure && summary.status == "running") {
-    summary.status = "failed";
-    summary.reason = *failure;
+    summary.end_as(*failure);
   } else if (summary.status == "running") {
-    summary.status = "interrupted";
-    summary.reason = "the run had not ended when its records were collected";
+    summary.end_as({"interrupted", "the run had not ended when its records were collected"});
   }
   describe_wall_time(summary, summary.wall_seconds);
 }

@@ -70,8 +70,7 @@ Reporter::Reporter(ResultsFolder& folder, const scenario::Scenario& scenario, Su
       earlier_messages_(summary_.messages_between_hosts),
       board_(at_ns(earlier_.virtual_ns), earlier_.packets),
       last_line_(earlier_) {
-  summary_.status = "running";
-  summary_.reason.clear();
+  summary_.end_as({"running"});
   summary_.checks.clear();
   summary_.hosts = hosts_.size();
   summary_.machines_with_copies = summary_.cluster_file.empty() ? 1 : summary_.machines_with_copies;
@@ -84,8 +83,7 @@ Reporter::Reporter(ResultsFolder& folder, const scenario::Scenario& scenario, Su
 void Reporter::note_failure(const std::string& reason) try {
   summary_written_ = {};
   if (summary_.status == "running") {
-    summary_.status = "failed";
-    summary_.reason = reason;
+    summary_.end_as({"failed", reason});
     folder_.release_reserve();
     folder_.write(summary_);
   }
@@ -413,10 +411,9 @@ Summary Reporter::conclude(const Leader& leader, Verdict verdict, const Shown& s
     verdict = verdict.kind == Verdict::Kind::kFailed ? verdict : failure_by(error);
   }
   if (!summary_.ended) {
-    summary_.status = verdict.kind == Verdict::Kind::kInterrupted ? "interrupted" : "failed";
-    summary_.reason = verdict.reason;
+    summary_.end_as(
+        {verdict.kind == Verdict::Kind::kInterrupted ? "interrupted" : "failed", verdict.reason, verdict.cause});
     summary_.remedy = verdict.remedy;
-    summary_.cause = verdict.cause;
   }
   if (!summary_.ended && shown.is_in_folder) {
     describe_checks(summary_, scenario_, folder_.path());
