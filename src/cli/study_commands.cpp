@@ -74,9 +74,13 @@ void note_scenario(Study& study, const scenario::Scenario& scenario) {
   }
 }
 
+// So runs may differ only from some later instant on.
 bool has_events(const scenario::Scenario& scenario) {
+  const auto starts_late = [](const scenario::Process& process) { return process.start > kStart; };
   return !scenario.network.changes.empty() || !scenario.network.partitions.empty() ||
-         std::ranges::any_of(scenario.guests, [](const auto& guest) { return !guest.events.empty(); });
+         std::ranges::any_of(scenario.guests, [&](const auto& guest) {
+           return !guest.events.empty() || std::ranges::any_of(guest.processes, starts_late);
+         });
 }
 
 // Its values may matter only beside some of the other keys' values, so those are tried at both ends.
