@@ -293,14 +293,14 @@ Another model listed the rest, and wrote none of their code. It checked each onl
 | P262 | `explain` lists a guest's fault that has ended apart from those in force. `shrink` gives the seed and the reason of the first five nearby runs that did not pass for another reason. | explaining | `studies/test_explaining.py` |
 | P263 | `check` counts each event once, however many guests it strikes. | commands | `results/test_commands.py` |
 
+P236, P239 to P245, P247 to P252, P255 to P257, P261 and P262 went out [with their features](../decisions/study/features-taken-out.md) before 0.16.0. P258 remains for a VM under ordinary events.
+
 ## What was weakened
 
 ### In 0.16.0
 
 | promise | 0.15.0 | 0.16.0 |
 | --- | --- | --- |
-| Packets' fates | The trace said of each packet that an event had cost it. | That still holds for events with an `at` or a `when`. During an aimed kill, hold or cut, the trace calls a packet delivered although the guest has lost or held it. |
-| `logs` | It printed only guests' lines. | It prints events among them, unless it has `--no-events`. |
 | Fixed mappings | A refused mapping between 1.5 and 64 GiB always gave a warning. | It gives none if the program passed `MAP_FIXED_NOREPLACE`, since such a program expects refusals. |
 
 P54 is stronger, since a recovery no longer runs a VM again from its first boot.
