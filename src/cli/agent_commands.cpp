@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/options.h"
 #include "cluster/agent/agent.h"
 #include "cluster/agent/traits.h"
 #include "cluster/detached/departure.h"
@@ -44,16 +45,6 @@ FileDescriptor open_listener(const AgentOptions& options) {
   return listener;
 }
 
-// A stray space would make one rack into two.
-void check_rack(const std::string& name) {
-  constexpr size_t kLongest = 255;
-  const auto is_control = [](unsigned char each) { return each < ' ' || each == 0x7f; };
-  if (name.size() > kLongest || name.starts_with(' ') || name.ends_with(' ') || std::ranges::any_of(name, is_control)) {
-    throw InputError(fmt::format(
-        "--rack: a name has at most {} bytes, no control characters, and no space at either end", kLongest));
-  }
-}
-
 // A second SIGTERM ends the agent at once.
 void drain_on_sigterm(cluster::Agent& agent, cluster::Caretakers& caretakers) {
   static sem_t asked;
@@ -78,13 +69,15 @@ void add_agent_commands(CLI::App& app) {
   agent.add_option("--listen-fd", options->listen_fd, "Use this inherited listening socket instead")->excludes(listen);
   agent.add_option("--data", options->data, "Where to keep records and checkpoints")->type_name("DIR")->required();
   agent.add_option("--key-file", options->key_file, "The cluster's shared key")->type_name("FILE")->required();
-  agent.add_option("--rack", options->rack, "The rack that this machine stands in")->type_name("NAME");
+  add_parsed_option(
+      agent, "--rack", [options](const std::string& text) { options->rack = scenario::parse_rack_name(text); },
+      "The rack that this machine stands in")
+      ->type_name("NAME");
   // Gains a quiet agent whose data may lie in a results folder. It is off because a cluster's agent needs its log and a
   // folder of its own. Only --hosts turns it on. There is no gain to measure. See
   // journal/decisions/engine/few-local-hosts.md.
   agent.add_flag("--local", options->is_local, "One of the agents that --hosts starts")->group("");
   agent.callback([options] {
-    check_rack(options->rack);
     cluster::keep_to_one_kind_of_core();
     cluster::Agent host(
         options->data, cluster::Key::load(options->key_file),

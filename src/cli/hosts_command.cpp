@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "cli/commands.h"
+#include "cli/options.h"
 #include "cluster/detached/host_change.h"
 
 namespace simclock::cli {
@@ -22,7 +23,11 @@ void add_hosts_command(CLI::App& app) {
   command.add_option("ACTION", options->action, "What to do")->required()->check(CLI::IsMember({"add", "drain"}));
   command.add_option("HOST", options->request.host, "The ADDR:PORT of an agent to add, or the name of a host to drain")
       ->required();
-  command.add_option("--rack", options->request.rack, "The rack of a host that is added")->type_name("NAME");
+  add_parsed_option(
+      command, "--rack",
+      [options](const std::string& text) { options->request.rack = scenario::parse_rack_name(text); },
+      "The rack of a host that is added")
+      ->type_name("NAME");
   command.add_option("--cluster", options->cluster_file, "The run's hosts, if not those that DIR names")
       ->type_name("FILE");
   command.add_option("--run", options->run, "The run's id. With --cluster, DIR need not exist")->type_name("ID");

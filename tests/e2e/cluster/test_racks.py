@@ -111,10 +111,11 @@ def test_another_spelling_of_an_address_is_no_move_to_another_rack(simclock, mak
         assert "its disk is in rack b" in rig.resume(run.dir, cluster=cluster).wait(status=2).said
 
 
-@pytest.mark.parametrize("name", ["a ", "a\nb", "z" * 256], ids=["space", "newline", "long"])
-def test_an_agent_refuses_an_odd_name_for_its_rack(simclock, name):
+@pytest.mark.parametrize("name", ["a ", "a\nb", "z" * 256, "a\u00a0"], ids=["space", "newline", "long", "pasted"])
+def test_an_odd_name_for_a_rack_is_refused(simclock, name):
     options = dict(listen="127.0.0.1:0", data=simclock.fresh_path("data"), key_file="none", rack=name)
     assert "--rack: a name has" in simclock("agent", status=2, **options).stderr
+    assert "--rack: a name has" in simclock("hosts", "out", "add", "127.0.0.1:1", rack=name, status=2).stderr
 
 
 @pytest.mark.parametrize("pair", [pair for pair in itertools.combinations(range(5), 2) if pair[0] == 0], ids=str)

@@ -180,6 +180,17 @@ TEST(ClusterFile, ListsHostsAndAKeyBesideIt) {
                             "[a]", "[a:1, a:1]", "[a:70000]", "[a:0]"}) {
     EXPECT_THROW(load(std::string("key_file: cluster.key\nhosts: ") + hosts), InputError) << hosts;
   }
+  const auto rack_of = [&](const std::string& name) {
+    return load("key_file: cluster.key\nhosts: [{address: a:1, rack: \"" + name + "\"}]").racks.at(0);
+  };
+  for (const char* name : {"row 1/A-2", "Z\u00fcrich", "\u673a\u67b6"}) {
+    EXPECT_EQ(rack_of(name), name);
+  }
+  for (const char* name : {"a ", " a", "a  b", "a\\t", "a\u00a0", "a\u200bb", "\ufeffa", "a\u3000b", "a\u20111",
+                           "Zu\u0308rich", "\uff41", "a\u00ad", "a\ufe0f"}) {
+    EXPECT_THAT([&] { rack_of(name); }, testing::ThrowsMessage<InputError>(testing::HasSubstr("cannot name a rack")))
+        << name;
+  }
   EXPECT_THROW(load("key_file: absent.key\nhosts: [a:1]"), InputError);
 }
 
