@@ -5,7 +5,6 @@
 #include <tbb/parallel_for_each.h>
 
 #include "base/error.h"
-#include "records/analysis/summary.h"
 #include "records/store/live_copy.h"
 #include "records/store/run_description.h"
 #include "records/store/tape_file.h"
@@ -69,7 +68,7 @@ SavedRun::SavedRun(std::filesystem::path results, const std::vector<std::string>
       manifest(read_manifest(folder)),
       scenario(
           read_run(folder, manifest, patterns.empty() ? ChooseGuests() : std::bind_front(select, folder, patterns))),
-      is_live_copy(manifest.written_in && manifest.written_in != inode_of_records(folder) && is_running(folder)) {
+      is_live_copy(was_copied_live(folder, manifest)) {
   if (!is_live_copy) {
     return;
   }

@@ -1,5 +1,6 @@
 #include "records/store/live_copy.h"
 
+#include "records/store/json_file.h"
 #include "records/store/known_fates.h"
 #include "records/store/shares.h"
 #include "records/store/tape_file.h"
@@ -21,6 +22,17 @@ void cut_to_whole_segments(TapeInfo& info, const fs::path& file) try {
 }
 
 }  // namespace
+
+bool was_copied_live(const fs::path& results, const RecordsManifest& manifest) {
+  if (!manifest.written_in || manifest.written_in == inode_of_records(results)) {
+    return false;
+  }
+  if (!fs::exists(results / "summary.json")) {
+    return true;
+  }
+  const Json summary = Json::parse(read_file(results / "summary.json"), nullptr, false);
+  return summary.contains("status") && summary.at("status") == "running";
+}
 
 RecordsManifest fit_to_tapes(const fs::path& results, RecordsManifest manifest, size_t guests, bool is_traced) {
   bool is_cut = false;

@@ -7,6 +7,8 @@
 
 namespace simclock::records {
 
+bool was_copied_live(const std::filesystem::path& results, const RecordsManifest& manifest);
+
 // The manifest that the folder would have had when it held no more than the copy's tapes do.
 RecordsManifest fit_to_tapes(const std::filesystem::path& results, RecordsManifest manifest, size_t guests,
                              bool is_traced);

@@ -18,6 +18,7 @@
 #include "records/store/folder_tree.h"
 #include "records/store/guest_output.h"
 #include "records/store/known_fates.h"
+#include "records/store/live_copy.h"
 #include "records/store/run_description.h"
 #include "records/store/tally.h"
 #include "records/store/tape_deck.h"
@@ -186,6 +187,14 @@ struct ResultsWriter::State final : RecordVisitor {
     });
   }
 
+  // How much readers show of that manifest, or would if the tapes were sound.
+  [[nodiscard]] Instant promised_by(const RecordsManifest& earlier) const try {
+    return was_copied_live(folder(), earlier) ? fit_to_tapes(folder(), earlier, guests.size(), is_traced).saved_until
+                                              : earlier.saved_until;
+  } catch (const DamagedRecords&) {
+    return earlier.saved_until;
+  }
+
   // By epoch, for those in which every guest reached it.
   [[nodiscard]] std::map<uint64_t, Instant> ends() const {
     std::map<uint64_t, size_t> finished;
@@ -235,6 +244,9 @@ struct ResultsWriter::State final : RecordVisitor {
     }
     try {
       const Instant until = advance(saved_until);
+      if (manifest.saved_until < promised_until) {
+        return show_without_manifest(until);
+      }
       const bool durably = manifest.saved_until > kStart;
       write_manifest(folder(), manifest, [&](const fs::path& path, ByteView text) {
         const fs::path next = write_beside(path, text);
@@ -262,7 +274,7 @@ struct ResultsWriter::State final : RecordVisitor {
         anchored::rename(next, manifest_path(folder()));
       });
       shown_until = until;
-      has_news_of_copies = false;
+      has_news_of_copies = is_withholding = false;
       totals = tally.totals(manifest.has_ended());
       if (durably) {
         sync_path(records_folder(folder()));
@@ -271,6 +283,13 @@ struct ResultsWriter::State final : RecordVisitor {
       failure = std::current_exception();
       throw;
     }
+  }
+
+  void show_without_manifest(Instant until) {
+    is_withholding = true;
+    write_output();
+    shown_until = until;
+    totals = tally.totals(manifest.has_ended());
   }
 
   void output(GuestId guest, int64_t /*interval*/, const Output& output) override { outputs.append(guest, output); }
@@ -344,6 +363,8 @@ struct ResultsWriter::State final : RecordVisitor {
   Instant shown_until;
   Instant final_end = kNever;  // The run's, once it has been shown or the run has an outcome.
   Instant once_shown_until;    // By an earlier writer; kNever if that is not known.
+  Instant promised_until;      // No manifest may show less.
+  bool is_withholding = false;
   Totals totals;
   std::vector<std::string> missing_files;
   std::set<fs::path> unsynced;  // Of what a manifest rests on.
@@ -382,10 +403,13 @@ ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& s
   std::erase_if(state_->manifest.takeovers, [&](const auto& takeover) {
     return takeover.second >= before.saved_until && !state_->has_tapes_between(takeover.first, takeover.first + 1);
   });
-  const Instant until = state_->lacks_part_of(before) ? whole_until(before.saved_until) : before.saved_until;
-  state_->advance(until);
+  const bool lacks_part = state_->lacks_part_of(before);
+  const Instant until = lacks_part ? whole_until(before.saved_until) : before.saved_until;
+  state_->promised_until = lacks_part ? state_->promised_by(before) : kStart;
+  const Instant whole = state_->advance(until);
   state_->manifest.complete = before.complete && state_->manifest.saved_until == kNever;
-  state_->show(until);
+  // Only the hosts can say what a lost manifest showed.
+  found || state_->manifest.tapes.empty() ? state_->show(until) : state_->show_without_manifest(whole);
 }
 
 ResultsWriter& ResultsWriter::operator=(ResultsWriter&&) noexcept = default;
@@ -444,7 +468,7 @@ void ResultsWriter::note_two_copies_until(Instant until) {
 }
 
 void ResultsWriter::publish_copies() {
-  if (!state_->has_news_of_copies) {
+  if (!state_->has_news_of_copies || state_->is_withholding) {
     return;
   }
   RecordsManifest last = read_manifest(state_->folder());
@@ -477,6 +501,14 @@ std::optional<Instant> ResultsWriter::end_of_all_guests() const {
              : std::nullopt;
 }
 
+bool ResultsWriter::has_records_until(Instant until) const {
+  return std::ranges::all_of(state_->covered_until(until), [&](Instant covered) { return covered >= until; });
+}
+
+bool ResultsWriter::withholds_manifest() const { return state_->is_withholding; }
+
+void ResultsWriter::write_off_what_is_lost() { state_->promised_until = kStart; }
+
 Instant ResultsWriter::whole_until(Instant saved_until) const {
   // With no trace, nothing that is shown rests on later records.
   if (!state_->is_traced) {
@@ -487,7 +519,7 @@ Instant ResultsWriter::whole_until(Instant saved_until) const {
 }
 
 Instant ResultsWriter::publish(Instant saved_until) {
-  if (state_->failure || saved_until > state_->shown_until) {
+  if (state_->failure || state_->is_withholding || saved_until > state_->shown_until) {
     state_->show(saved_until);
   }
   return state_->shown_until;

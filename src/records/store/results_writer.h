@@ -30,7 +30,8 @@ struct WriterMark {
 class ResultsWriter {
  public:
   // If `folder` already has records (of this run: the caller checks), it keeps those that are whole and shows again
-  // what they showed. It removes nothing that it cannot replace.
+  // what they showed. It removes nothing that it cannot replace: while it has less than the folder's manifest shows,
+  // it *withholds* its own, so that readers still meet the damage, and a file that is put back makes all whole again.
   // Given a `mark`, it reads only what follows that, and the caller answers for the mark's files. If the rest is not
   // whole, it then throws DamagedRecords.
   ResultsWriter(const std::filesystem::path& folder, const scenario::Scenario& scenario,
@@ -62,6 +63,13 @@ class ResultsWriter {
 
   // The run's end, if all of some epoch's workers have reached it and no guest lacks earlier records.
   [[nodiscard]] std::optional<Instant> end_of_all_guests() const;
+
+  // Whether no guest lacks records before that, be they shown or not.
+  [[nodiscard]] bool has_records_until(Instant until) const;
+
+  [[nodiscard]] bool withholds_manifest() const;
+  // The next publishing replaces the manifest even with one that shows less.
+  void write_off_what_is_lost();
 
   // What to publish in place of `saved_until` if segments are lost: it stops before any packet whose fate went with
   // them. It reads all the tapes.

@@ -120,12 +120,20 @@ void leave_out_unsaved(Ledger& ledger, const std::vector<Contact>& contacts, Sum
   ledger.last_commit.reset();  // It was never proposed as it is now, so no run may be founded on it.
 }
 
+// Whether a log that none of these hosts gives is gone, and their ledger will go on saying how much was saved.
+bool is_loss_proven(const Ledger& ledger, const std::vector<Contact>& contacts, const Summary& summary) {
+  const auto has_answered = [&](HostId host) { return host < contacts.size() && contacts[host].channel; };
+  return std::ranges::all_of(hosts_of(undrained_hosts(ledger.charter)), has_answered) &&
+         !find_forgotten_records(ledger, summary);
+}
+
 // Returns what is wrong, if saved records are lost.
 std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger, Site& site,
                                         const std::vector<Contact>& contacts, const scenario::Scenario& scenario,
                                         Summary& summary) {
   leave_out_unsaved(ledger, contacts, summary);
   std::string loss;
+  bool writes_off = false;
   try {
     LogSources log_sources(answering_hosts(contacts), 0s);
     for (HostId host = 0; host < contacts.size(); ++host) {
@@ -134,8 +142,12 @@ std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger,
     gatherer.catch_up(ledger, site.address_book(), log_sources, {});
   } catch (const LogUnavailable& error) {
     loss = ": " + with_absent_hosts(error.what(), site.address_book(), contacts);
+    writes_off = is_loss_proven(ledger, contacts, summary);
     ledger.outcome.reset();
     summary.copies = 1;
+  }
+  if (writes_off) {
+    gatherer.write_off_what_is_lost();
   }
   const bool is_open_ended = ledger.shown_until == kNever;
   const Shown shown = is_open_ended ? gatherer.publish_all_that_is_whole() : gatherer.publish(ledger);
@@ -149,7 +161,13 @@ std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger,
   }
   const Instant promised = std::min(std::max(at_ns(summary.saved_until_ns), ledger.shown_until), shown.run_end);
   describe_shown(summary, shown);
+  if (writes_off) {
+    summary.saved_until_ns = std::min(summary.saved_until_ns, to_ns(shown.until));
+  }
   describe_collected(summary, ledger, scenario, loss.empty());
+  if (shown.until >= promised && shown.is_withheld && loss.empty()) {
+    return "the folder has lost records that it once showed, and the hosts that answer do not know of them";
+  }
   if (shown.until >= promised) {
     return loss.empty() ? std::nullopt : std::optional("the hosts have lost saved records" + loss);
   }

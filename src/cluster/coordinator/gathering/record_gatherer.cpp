@@ -82,7 +82,10 @@ RecordGatherer::RecordGatherer(const std::filesystem::path& folder, const scenar
       logs_(folder, repeatable_),
       blocks_(scenario),
       host_files_(std::move(others)),
-      shown_{.until = writer_.shown_until(), .saved_until = found_.on_two_hosts_until, .totals = writer_.totals()} {}
+      shown_{.until = writer_.shown_until(),
+             .saved_until = found_.on_two_hosts_until,
+             .totals = writer_.totals(),
+             .is_withheld = writer_.withholds_manifest()} {}
 
 records::ResultsWriter RecordGatherer::open_writer() {
   try {
@@ -130,6 +133,7 @@ void RecordGatherer::open_without_bookmark() {
   found_ = writer_.manifest();
   shown_.until = writer_.shown_until();
   shown_.totals = writer_.totals();
+  shown_.is_withheld = writer_.withholds_manifest();
 }
 
 void RecordGatherer::take_up_sightings(const std::vector<LoggedSightings>& sightings) {
@@ -220,7 +224,8 @@ std::optional<std::string> RecordGatherer::conflict_with(const Ledger& ledger) c
 std::optional<std::string> RecordGatherer::lack_of_freed_records(const Ledger& ledger) const {
   const std::scoped_lock lock(mutex_);
   const Instant freed_until = ledger.shelf.freed_epoch > 0 ? ledger.end_of_epoch(ledger.shelf.freed_epoch) : kStart;
-  if (!shown_.is_in_folder || shown_.until >= freed_until) {
+  // The manifest may be lost, or older than the tapes.
+  if (!shown_.is_in_folder || shown_.until >= freed_until || writer_.has_records_until(freed_until)) {
     return std::nullopt;
   }
   return fmt::format(
@@ -595,6 +600,7 @@ Shown RecordGatherer::show(const Ledger& ledger) {
     if (!finished_ && writer_.shown_until() > shown_.until) {
       shown_.until = writer_.shown_until();
       shown_.totals = writer_.totals();
+      shown_.is_withheld = writer_.withholds_manifest();
     }
   });
   if (!ledger.outcome) {
@@ -618,7 +624,13 @@ Shown RecordGatherer::show(const Ledger& ledger) {
   shown_.run_end = writer_.manifest().run_end;
   shown_.totals = writer_.totals();
   shown_.missing_files = writer_.missing_files();
+  shown_.is_withheld = writer_.withholds_manifest();
   return shown_;
+}
+
+void RecordGatherer::write_off_what_is_lost() {
+  const std::scoped_lock lock(mutex_);
+  writer_.write_off_what_is_lost();
 }
 
 Shown RecordGatherer::publish_all_that_is_whole() {

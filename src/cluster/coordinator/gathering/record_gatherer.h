@@ -40,6 +40,7 @@ struct Shown {
   records::Totals totals;
   std::vector<std::string> missing_files;  // A sentence for each of the guests' files that could not be written.
   bool is_in_folder = true;                // If not, it is only saved, and nothing can be worked out from it here.
+  bool is_withheld = false;                // The folder has lost some of what its manifest shows, and has only this.
 };
 
 // Brings records from the hosts' logs into the results folder, and checks that what is repeated comes out as before
@@ -97,6 +98,8 @@ class RecordGatherer {
   }
   // The ledger's logs must all have been read.
   Shown publish(const Ledger& ledger);
+  // Call it before that, once it is sure that no host has what the folder has lost. It then shows just what is whole.
+  void write_off_what_is_lost();
   // In its place, if nothing says how much was saved. It has the guests' files if every worker had reached the end.
   Shown publish_all_that_is_whole();
   // Call it last.

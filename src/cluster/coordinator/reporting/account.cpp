@@ -90,13 +90,19 @@ void describe_scenario(Summary& summary, const scenario::Scenario& scenario) {
 }
 
 void describe_shown(Summary& summary, const Shown& shown) {
+  // Like the manifest, the summary goes on saying what the folder should have.
+  if (shown.is_withheld) {
+    return;
+  }
   const records::Totals& totals = shown.totals;
   summary.digest = totals.digest;
   summary.missing_files = shown.missing_files;
   summary.packets = {totals.sent, totals.delivered, totals.dropped};
   summary.lateness_ns = {totals.least_lateness.count(), totals.most_lateness.count()};
   summary.virtual_seconds = in_seconds(shown.until.time_since_epoch());
-  summary.saved_until_ns = std::min(std::max(summary.saved_until_ns, to_ns(shown.saved_until)), to_ns(shown.until));
+  // A spare copy's summary is only that of an earlier coordinator.
+  const int64_t before = std::min(summary.saved_until_ns, to_ns(shown.is_in_folder ? kNever : shown.until));
+  summary.saved_until_ns = std::max(before, to_ns(std::min(shown.saved_until, shown.until)));
 }
 
 void describe_copies(Summary& summary, const Ledger& ledger, const std::optional<CopyCount>& count) {
