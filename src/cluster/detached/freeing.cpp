@@ -11,6 +11,7 @@
 #include "cluster/detached/host_change.h"
 #include "cluster/protocol/lineage.h"
 #include "cluster/protocol/shelver.h"
+#include "cluster/results/archive_id.h"
 #include "cluster/store/disk.h"
 #include "records/store/folder_tree.h"
 #include "records/store/tape_file.h"
@@ -98,7 +99,10 @@ std::optional<UnsoundFile> find_unsound_file(const fs::path& results, const Setu
 
 std::string free_hosts(const Invocation& invocation, const std::string& run) {
   const fs::path& results = invocation.results;
-  const Summary summary = ResultsFolder(results).summary().value_or(Summary{.run = run});
+  Summary summary = ResultsFolder(results).summary().value_or(Summary{.run = run});
+  if (!run.empty() && summary.run != run) {
+    summary = collect_run(invocation, run);  // It may be an archive that the run has inherited.
+  }
   const fs::path cluster_file = cluster_file_for(invocation, summary);
   if (summary.run.empty()) {
     throw InputError(fmt::format("{} holds no run: it has no summary.json. With --cluster and --run, none is needed",
@@ -130,8 +134,8 @@ std::string free_hosts(const Invocation& invocation, const std::string& run) {
   request.kind = HostRequest::Kind::kArchive;
   request.logs = hash_of_logs(ledger, archive.last_epoch);
   const std::string name = read_if_offered("/proc/sys/kernel/hostname");
-  archive = {name.substr(0, name.find('\n')), without_dots(fs::absolute(results)),
-             identify_folder(records::records_folder(results)), archive.last_epoch};
+  archive = {name.substr(0, name.find('\n')), without_dots(fs::absolute(results)), ensure_archive_id(results),
+             archive.last_epoch};
   return change_hosts(results, cluster_file, run, request);
 }
 

@@ -77,9 +77,16 @@ std::string describe_archives(const Ledger& ledger) {
                                                    : fmt::format("The hosts no longer keep the records before {}",
                                                                  end_of(ledger.shelf.freed_epoch));
   text += fmt::format(". They remove what {} machines have in separate folders:", ledger.wanted_copies);
+  std::map<uint64_t, std::string> machines;
   for (const KeptFolder& archive : ledger.shelf.archives) {
     text +=
         fmt::format("\n  {}:{} has the records before {}", archive.machine, archive.folder, end_of(archive.last_epoch));
+    if (const auto [first, is_new] = machines.try_emplace(archive.folder_id, archive.machine); !is_new) {
+      text += fmt::format(
+          ", but counts as the same folder as {}'s. If it is a copy on another disk, remove its records/archive-id and "
+          "`free` it again",
+          first->second);
+    }
   }
   return text;
 }

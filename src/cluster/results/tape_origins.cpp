@@ -37,6 +37,15 @@ bool TapeOrigins::agree_with(uint32_t epoch, const StoredFile& log) const {
   return known == names_.end() || known->second == epoch_name_in(log);
 }
 
+bool TapeOrigins::all_precede(const Ledger& ledger) const {
+  std::set<std::string> lineage{ledger.version.epoch.name()};
+  for (const Version& ancestor : ledger.ancestors) {
+    lineage.insert(ancestor.epoch.name());
+  }
+  return !names_.empty() &&
+         std::ranges::all_of(names_, [&](const auto& each) { return lineage.contains(each.second); });
+}
+
 void TapeOrigins::note(uint32_t epoch, const StoredFile& log) {
   if (const std::string name = epoch_name_in(log); std::exchange(names_[epoch], name) != name) {
     records::write_json_file(file(), {{"epochs", names_}, {"checksum", checksum_of(names_)}}, write_file_durably);

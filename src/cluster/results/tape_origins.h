@@ -17,6 +17,8 @@ class TapeOrigins {
   explicit TapeOrigins(const std::filesystem::path& results);
 
   [[nodiscard]] bool agree_with(uint32_t epoch, const StoredFile& log) const;
+  // Whether the ledger goes on from each epoch of which the folder has records.
+  [[nodiscard]] bool all_precede(const Ledger& ledger) const;
   // Call it before any of the log goes into a tape, and only if none has come from another epoch of that number.
   // Returns once the file is on disk.
   void note(uint32_t epoch, const StoredFile& log);

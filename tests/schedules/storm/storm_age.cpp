@@ -57,6 +57,8 @@ void Storm::free_hosts() {
         archive_[fmt::format("{}/{}", kResults, name)] = file->bytes;
       }
     }
+    // As the manual says to for a copy that is to count as another archive.
+    archive_.erase(fmt::format("{}/records/archive-id", kResults));
   });
   if (random_.chance(0.7)) {
     schedule_.run_until([this] { return running({kFree}).empty(); }, 5s);

@@ -192,13 +192,7 @@ void try_guessed_ledger(const Ledger& ledger, const ResultsFolder& folder, Site&
                         const std::vector<Contact>& contacts, const Setup& setup, const Summary& before) {
   const fs::path trial = folder.path() / ".trial";
   records::remove_tree(trial);
-  const OnExit tidy([&] {
-    try {
-      records::remove_tree(trial);
-    } catch (const std::runtime_error&) {
-      return;  // It only takes up room.
-    }
-  });
+  const OnExit tidy([&] { remove_scratch(trial); });
   RecordGatherer gatherer(trial, setup.scenario);
   gatherer.take_files_from(files_of_hosts(folder, site, contacts, setup));
   Summary summary = before;
@@ -345,7 +339,7 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   const auto survey = survey_copies(ledger, setup, site.address_book(), contacts);
   describe_copies(summary, ledger, survey ? std::optional(survey->count) : std::nullopt);
   if (survey && survey->shortage) {
-    add_warning(summary, *survey->shortage);
+    add_finding(summary, *survey->shortage);
   }
   if (!is_proven_twice && summary.saved_until_ns > before.saved_until_ns) {
     describe_lack_of_copies(summary);

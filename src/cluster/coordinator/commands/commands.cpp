@@ -5,6 +5,7 @@
 
 #include "base/anchored.h"
 #include "base/error.h"
+#include "base/on_exit.h"
 #include "base/parallel.h"
 #include "cluster/agent/agent.h"
 #include "cluster/agent/hosted_run.h"
@@ -21,6 +22,7 @@
 #include "cluster/coordinator/resuming/history_choice.h"
 #include "cluster/coordinator/resuming/seed_choice.h"
 #include "cluster/protocol/lineage.h"
+#include "cluster/results/archive_id.h"
 #include "cluster/store/parity.h"
 #include "records/analysis/recount.h"
 #include "records/store/folder_tree.h"
@@ -195,6 +197,9 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
     summary.cluster_file = cluster_file_for(invocation, summary);
     summary.cluster_file_is_hint = is_hint;
   }
+  if (resumption.only_makes_copies && !site.ledger().outcome) {
+    throw CannotResume("the run has ended, but none of the hosts that answer knows of its end");
+  }
   if (stored.build != build_id()) {
     throw InputError("this is a different build of simclock from the one that began the run, and could not repeat it");
   }
@@ -229,7 +234,7 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   }
   RecordGatherer gatherer(folder.path(), setup.setup.scenario, with_library_names(invocation.other_runs, setup.setup),
                           !resumption.as_new_run);
-  if (resumption.is_by_deputy) {
+  if (resumption.is_by_deputy || resumption.only_makes_copies) {
     gatherer.keep_only_spare_copy();
   } else if (!resumption.as_new_run && is_repeatable(setup.setup.scenario)) {
     for (const auto& [host, problem] : hosts_of_broken_history(surveyed, gatherer)) {
@@ -295,6 +300,25 @@ void describe_folder(Summary& summary, const ResultsFolder& folder, bool has_fou
   add_warning(summary, fmt::format("the records could not be counted: {}", error.what()));
 }
 
+// Any other ended run gets its missing copies from a `resume` in a new folder, which would lack the freed records.
+// This one works in a folder aside, so that no failure of it is taken for the run's.
+Summary copy_again_from_archive(ResultsFolder& archive, const Invocation& invocation, const Summary& ended) {
+  Invocation aside = invocation;
+  aside.results = archive.path() / ".copying";
+  records::remove_tree(aside.results);
+  const OnExit tidy([&] { remove_scratch(aside.results); });
+  ResultsFolder folder(aside.results);
+  folder.lock();
+  folder.write(archive.hosts());
+  Summary summary{.run = ended.run, .hosts = ended.hosts, .cluster_file = ended.cluster_file};
+  folder.write(summary);
+  if (const Summary last = resume_on_present_hosts(folder, aside, {.only_makes_copies = true}, summary); !last.ended) {
+    throw CannotResume(last.reason);
+  }
+  archive.write(folder.hosts());
+  return collect_in(archive, invocation, ended);
+}
+
 }  // namespace
 
 std::string build_text(uint64_t build) { return fmt::format("{:016x}", build); }
@@ -334,6 +358,10 @@ Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
   Summary summary = identify_run(folder, invocation, resumption.run);
   if (summary.cause == FailureCause::kMissingFiles) {
     return collect_in(folder, invocation, summary);
+  }
+  // Without the flag it only looks at the folder, which needs no hosts.
+  if (summary.ended && !summary.discarded && !invocation.cluster_file.empty() && has_archive_id(folder.path())) {
+    return copy_again_from_archive(folder, invocation, summary);
   }
   if (summary.ended || summary.holds_state) {
     return summary;

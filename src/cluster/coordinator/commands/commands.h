@@ -48,7 +48,8 @@ struct Resumption {
   bool as_new_run = false;
   std::function<void(RunSettings&)> adjust = [](RunSettings&) {};
   bool is_by_deputy = false;
-  bool is_handed_over = false;  // By `--detach`, so that it counts as no recovery.
+  bool only_makes_copies = false;  // Of a run that has ended. The folder gets no results.
+  bool is_handed_over = false;     // By `--detach`, so that it counts as no recovery.
   // For a new run in place of one that is left to its hosts. It is called as stop_run is.
   std::function<bool(const std::filesystem::path&, const std::string&, const std::filesystem::path&)> stop_old_run;
 };

@@ -8,9 +8,12 @@
 #include "cluster/coordinator/driving/copy_survey.h"
 #include "cluster/coordinator/gathering/record_gatherer.h"
 #include "cluster/coordinator/reporting/account.h"
+#include "cluster/coordinator/resuming/history_choice.h"
+#include "cluster/results/archive_id.h"
 #include "cluster/results/kept_setup.h"
 #include "cluster/store/disk.h"
 #include "records/analysis/shadow_layout.h"
+#include "records/store/folder_tree.h"
 #include "scenario/limits.h"
 
 namespace simclock::cluster {
@@ -43,6 +46,20 @@ size_t count_unheard_hosts(const ResultsFolder& folder, const Site& site, const 
   return summary.hosts;  // hosts.json is damaged, or the cluster file is gone.
 }
 
+// A run that `resume --as-new-run` has made counts on the old one's archives, of which only one has seen its id.
+bool is_archive_inherited_by(const std::string& run, const ResultsFolder& folder, const Invocation& invocation,
+                             Summary summary) {
+  summary.run = run;
+  if (summary.ended || summary.cluster_file.empty() || !fs::exists(records::records_folder(folder.path()))) {
+    return false;
+  }
+  Site site = site_of(folder, invocation, summary);
+  site.survey_run();
+  const Ledger& ledger = site.ledger();
+  return std::ranges::count(ledger.shelf.archives, archive_id_of(folder.path()), &KeptFolder::folder_id) > 0 &&
+         TapeOrigins(folder.path()).all_precede(ledger) && !find_forgotten_records(ledger, summary);
+}
+
 }  // namespace
 
 Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const std::string& run) {
@@ -63,7 +80,11 @@ Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const 
   }
   Summary summary = folder.summary().value_or(Summary{.run = run, .hosts = local_hosts});
   if (!run.empty() && summary.run != run) {
-    throw InputError(fmt::format("{} holds another run, {}", invocation.results.string(), summary.run));
+    if (!is_archive_inherited_by(run, folder, invocation, summary)) {
+      throw InputError(fmt::format("{} holds another run, {}", invocation.results.string(), summary.run));
+    }
+    describe_new_id(summary, run);
+    folder.write(summary);
   }
   // A coordinator that crashed may have announced more than its last summary says.
   summary.saved_until_ns = std::max(summary.saved_until_ns, folder.last_progress().saved_until_ns);
@@ -130,6 +151,10 @@ void keep_setup(const ResultsFolder& folder, const std::string& file) try {
     write_file_durably(kept, as_view(file));
   }
 } catch (const std::system_error&) {
+  return;
+}
+
+void remove_scratch(const fs::path& folder) try { records::remove_tree(folder); } catch (const std::runtime_error&) {
   return;
 }
 

@@ -30,6 +30,9 @@ void keep_setup(const ResultsFolder& folder, const std::string& file);
 // Writes again, from the folder's own records, the guests' output that a power loss has taken from it.
 void mend_without_hosts(const ResultsFolder& folder);
 
+// For a folder that a command has made for itself. If that fails, it only takes up room.
+void remove_scratch(const std::filesystem::path& folder);
+
 // As collect_run, in a folder that is locked. After a Follower, it fetches only what that has not.
 Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary summary,
                    const std::optional<FolderLogs::Mark>& followed = {});

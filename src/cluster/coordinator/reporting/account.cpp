@@ -80,6 +80,10 @@ void add_finding(Summary& summary, const std::string& finding) {
   }
 }
 
+void describe_new_id(Summary& summary, const std::string& run) {
+  add_warning(summary, "this run goes on from run " + std::exchange(summary.run, run));
+}
+
 void describe_scenario(Summary& summary, const scenario::Scenario& scenario) {
   summary.guests = scenario.guests.size();
   summary.routers = scenario.network.routers.size();

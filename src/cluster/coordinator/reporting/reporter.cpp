@@ -163,7 +163,7 @@ void Reporter::warn_at_once(const std::string& warning) {
 }
 
 void Reporter::on_new_id(const std::string& run) {
-  warn("this run goes on from run " + std::exchange(summary_.run, run));
+  describe_new_id(summary_, run);
   summary_written_ = {};
   folder_.write(summary_);
 }
