@@ -215,6 +215,142 @@ TEST(Age, FreeNoticesThatAnArchiveHasLostWhatWasFreedEarlier) {
   });
 }
 
+struct Archives {
+  Machine& one;
+  Machine& other;
+};
+
+Archives free_into_two(Schedule& schedule) {
+  detach(schedule);
+  schedule.run_for(3s);
+  const Archives archives{schedule.world.add_machine("one"), schedule.world.add_machine("other")};
+  free_at(schedule, archives.one);
+  EXPECT_THAT(free_at(schedule, archives.other).summary.reason, HasSubstr("no longer keep"));
+  return archives;
+}
+
+std::string in_results(const std::string& name) { return std::string(kResults) + '/' + name; }
+
+Summary summary_on(const Machine& desk) {
+  return from_json_text<Summary>(desk.disk.find(in_results("summary.json"))->bytes, "summary.json");
+}
+
+// Returns what they held, by their paths.
+std::map<std::string, std::string> cut_tapes_short(Machine& desk) {
+  std::map<std::string, std::string> tapes;
+  for (const auto& [name, file] : desk.disk.files_under(in_results("records"))) {
+    if (const std::string path = in_results("records/" + name); name.ends_with(".tape")) {
+      tapes[path] = file->bytes;
+      desk.disk.put(path, tapes[path].substr(0, 100));
+    }
+  }
+  return tapes;
+}
+
+TEST(Age, AnArchiveServesAgainOnceItsDamagedFilesArePutBack) {
+  for_each_seed(6, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    last_long(schedule);
+    schedule.guests.repeat = seed % 2 == 0;
+    Machine& desk = free_into_two(schedule).one;
+    ASSERT_EQ(schedule.finish(stop(schedule)).reason, "");
+    const std::string manifest = in_results("records/manifest.json");
+    const std::string promised = seed % 3 == 0 ? "" : desk.disk.find(manifest)->bytes;
+    const int64_t saved = summary_on(desk).saved_until_ns;
+    desk.disk.put(manifest, promised);
+    const std::map<std::string, std::string> tapes = cut_tapes_short(desk);
+    for (int tries = 0; tries < 2; ++tries) {
+      Command& command = (tries == 0) == (seed < 3) ? schedule.collect(&desk) : schedule.resume(&desk);
+      EXPECT_THAT(schedule.finish(command).reason, HasSubstr("use a copy"));
+      EXPECT_EQ(desk.disk.find(manifest)->bytes, promised);
+      EXPECT_EQ(summary_on(desk).saved_until_ns, saved);
+    }
+    for (const auto& [path, sound] : tapes) {
+      desk.disk.put(path, sound);
+    }
+    EXPECT_GE(schedule.finish(schedule.collect(&desk)).saved_until_ns, saved);
+    schedule.guests.time_for_interval = 1ms;
+    schedule.expect_saved_to_the_end(schedule.resume(&desk));
+  });
+}
+
+TEST(Age, CollectWritesNothingOffThatASilentHostMayHave) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(2, 2);
+    schedule.chance_of_a_trial = 0;
+    schedule.guests.repeat = seed % 2 == 0;
+    Command& run = schedule.run();
+    schedule.expect_saved_to_the_end(run);
+    Machine& desk = run.machine;
+    const std::string manifest = desk.disk.find(in_results("records/manifest.json"))->bytes;
+    cut_tapes_short(desk);
+    schedule.kill_agent(1);
+    schedule.remove(0, "records/");
+    schedule.remove(0, "parity/");
+    EXPECT_THAT(schedule.finish(schedule.collect(&desk)).reason, HasSubstr("could not be used"));
+    EXPECT_EQ(desk.disk.find(in_results("records/manifest.json"))->bytes, manifest);
+    EXPECT_EQ(summary_on(desk).saved_until_ns, run.summary.saved_until_ns);
+    schedule.start_agent(1);
+    schedule.run_for(1s);
+    schedule.expect_completed(schedule.collect(&desk));
+  });
+}
+
+TEST(Age, OneFolderIsOneArchiveFromWhereverItIsSeen) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    last_long(schedule);
+    detach(schedule);
+    schedule.run_for(3s);
+    Machine& server = schedule.world.add_machine("server");
+    Machine& client = schedule.world.add_machine("client");
+    free_at(schedule, server);
+    client.disk.restore(server.disk.back_up());
+    EXPECT_THAT(free_at(schedule, client).summary.reason, HasSubstr("the same folder as server's"));
+    EXPECT_EQ(schedule.ledger().shelf.freed_epoch, 0U);
+    schedule.finish(schedule.start_command(&client, [](const Invocation& invocation) {
+      std::filesystem::remove(invocation.results / "records/archive-id");
+      return Summary{.status = "done"};
+    }));
+    EXPECT_THAT(free_at(schedule, client).summary.reason, HasSubstr("no longer keep"));
+  });
+}
+
+TEST(Age, ANewRunIsGatheredInEachArchiveOfTheOldOne) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    last_long(schedule);
+    schedule.guests.repeat = seed % 2 == 0;
+    const Archives archives = free_into_two(schedule);
+    ASSERT_EQ(schedule.finish(stop(schedule)).reason, "");
+    schedule.finish(schedule.collect(&archives.one));
+    // One that does not repeat needs all of its checkpoint.
+    for (const HostId host : schedule.guests.repeat ? Hosts{1, 2} : Hosts{}) {
+      schedule.crash(host);
+      schedule.wipe(host);
+      schedule.start_agent(host);
+    }
+    schedule.run_for(1s);
+    schedule.audit.follows_hosts = false;
+    schedule.audit.may_fork = true;
+    Command& resume = schedule.start_command(
+        &archives.one, [](const Invocation& invocation) { return resume_run(invocation, {.as_new_run = true}); });
+    const int64_t before = to_ns(schedule.ledger().saved_until);
+    ASSERT_TRUE(schedule.run_until([&] { return resume.summary.saved_until_ns > before; }));
+    ++resume.interrupts;
+    const Summary& last = schedule.finish(resume);
+    ASSERT_NE(last.run, kRun);
+    ASSERT_GT(schedule.ledger().shelf.freed_epoch, 0U);
+    EXPECT_THAT(schedule.finish(schedule.collect(&archives.one)).reason, HasSubstr("holds another run"));
+    schedule.guests.time_for_interval = 1ms;
+    Command& command = schedule.start_command(&archives.other, [&](const Invocation& invocation) {
+      return seed < 2 ? collect_run(invocation, last.run) : resume_run(invocation, {.run = last.run});
+    });
+    EXPECT_GE(schedule.finish(command).saved_until_ns, last.saved_until_ns) << command.summary.reason;
+    EXPECT_EQ(summary_on(archives.other).run, last.run);
+  });
+}
+
 // How many running hosts have each of the guests' final files, at the least.
 size_t copies_of_final_files(Schedule& schedule) {
   size_t least = SIZE_MAX;
@@ -227,6 +363,29 @@ size_t copies_of_final_files(Schedule& schedule) {
     least = std::min(least, copies);
   }
   return least;
+}
+
+TEST(Age, AResumeInAnArchiveMakesTheCopiesOfAnEndedRunAgain) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    last_long(schedule);
+    schedule.guests.repeat = seed % 2 == 0;
+    Machine& desk = free_into_two(schedule).one;
+    schedule.guests.time_for_interval = 1ms;
+    schedule.expect_saved_to_the_end(attach(schedule, &desk));
+    const uint64_t intervals_run = schedule.guests.intervals_run;
+    const HostId host = *schedule.audit.holders_of(schedule.ledger().outcome.value().files.at(0)).begin();
+    schedule.crash(host);
+    schedule.wipe(host);
+    schedule.start_agent(host);
+    schedule.run_for(1s);
+    ASSERT_LT(copies_of_final_files(schedule), schedule.ledger().wanted_copies);
+    Command& resume = schedule.resume(&desk);
+    schedule.expect_saved_to_the_end(resume);
+    EXPECT_EQ(copies_of_final_files(schedule), schedule.ledger().wanted_copies);
+    EXPECT_EQ(schedule.guests.intervals_run, intervals_run);
+    EXPECT_FALSE(desk.disk.find(in_results(".copying")));
+  });
 }
 
 TEST(Age, TheFilesOfAnEndedRunAreCopiedAgainAsItsHostsAreLost) {

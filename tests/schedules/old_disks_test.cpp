@@ -124,6 +124,32 @@ TEST(OldDisks, OneFromWhenTheRunHadTwoHostsStartsNothingByItself) {
   });
 }
 
+TEST(OldDisks, OneFromWhenTheRunHadOneHostDoesNotForkARunThatDoesNotRepeat) {
+  for_each_seed(3, [](uint64_t) {
+    Schedule schedule(1, 1);
+    make_long(schedule);
+    schedule.guests.repeat = false;
+    schedule.guests.gate = records::start_of(100);
+    Command& run = schedule.run();
+    const Disk::File snapshot = schedule.hosts[0]->disk.back_up();
+    for (const HostId added : {schedule.add_host(), schedule.add_host()}) {
+      schedule.run_for(500ms);
+      ASSERT_EQ(schedule.finish(add(schedule, added, &run.machine)).reason, "");
+    }
+    await_saving(schedule, 3);
+    schedule.crash(run);
+    schedule.roll_back(0, snapshot);
+    schedule.start_agent(0);
+    schedule.run_for(1s);
+    schedule.guests.gate = kNever;
+    const uint64_t elections = schedule.count<Prepare>();
+    EXPECT_THAT(schedule.finish(schedule.resume()).reason, HasSubstr("List the run's other hosts"));
+    EXPECT_EQ(schedule.count<Prepare>(), elections);
+    schedule.cluster_file = cluster_file_of({0, 1, 2});
+    schedule.expect_saved_to_the_end(schedule.resume());
+  });
+}
+
 TEST(OldDisks, OneOfTwoBreaksTheTieOnceItHasCaughtUpOrIfItsUserSaysSo) {
   for_each_seed(4, [](uint64_t seed) {
     const bool catches_up = seed % 2 == 0;

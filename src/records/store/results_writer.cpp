@@ -382,9 +382,11 @@ ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& s
   if (mark != nullptr) {
     state_->go_on_from(*mark);
   }
+  bool has_tapes = false;
   for (const auto& entry : fs::directory_iterator(records_folder(folder))) {
     if (const auto id = TapeId::from_file_name(entry.path().filename())) {
       state_->adopt(*id);
+      has_tapes = true;
     }
     if (entry.path().extension() == ".tape" || entry.path().extension() == ".json") {
       state_->unsynced.insert(entry.path());
@@ -409,7 +411,7 @@ ResultsWriter::ResultsWriter(const fs::path& folder, const scenario::Scenario& s
   const Instant whole = state_->advance(until);
   state_->manifest.complete = before.complete && state_->manifest.saved_until == kNever;
   // Only the hosts can say what a lost manifest showed.
-  found || state_->manifest.tapes.empty() ? state_->show(until) : state_->show_without_manifest(whole);
+  found || !has_tapes ? state_->show(until) : state_->show_without_manifest(whole);
 }
 
 ResultsWriter& ResultsWriter::operator=(ResultsWriter&&) noexcept = default;

@@ -58,17 +58,22 @@ bool lack_copies(const std::vector<Contact>& contacts, const Ledger& ledger) {
 
 // A snapshot from when the run had two hosts looks just like the survivor of those two. Its agent tells them apart if
 // that has run since its last ledger, and so does a results folder whose coordinator saw that epoch and no more saved.
+// One from when it had a single host is as doubtful, but does harm only if the run would not record the same again.
 void require_second_witness(const Remains& remains, const Ledger& ledger, const Summary& summary) {
   const bool folder_agrees = summary.epoch >= last_proven_commit(ledger).value_or(ledger.version).epoch.number &&
                              !find_forgotten_records(ledger, summary);
-  if (folder_agrees || !rests_on_one_of_two(ledger, votes_of(remains.contacts))) {
+  const bool may_fork_alone = undrained_hosts(ledger.charter).size() == 1 && !remains.address_book.is_local &&
+                              !is_repeatable(remains.setup.scenario) && !ledger.outcome;
+  if (folder_agrees || !(may_fork_alone || rests_on_one_of_two(ledger, votes_of(remains.contacts)))) {
     return;
   }
   for (const auto& [seat, host] : seat_voters(undrained_hosts(ledger.charter), voters_of(votes_of(remains.contacts)))) {
     if (remains.contacts[host].facts.may_be_old) {
       throw CannotResume(
           "no majority: " + host_name(host) +
-              " is the only one of the run's two hosts that answers with its data. It has restarted, and this folder "
+              (may_fork_alone ? " was the run's only host when its disk was last written"
+                              : " is the only one of the run's two hosts that answers with its data") +
+              ". It has restarted, and this folder "
               "does not show that its disk is up to date. List the run's other hosts in the cluster file, or go on "
               "from this disk with `resume --as-new-run`",
           Remedy::kMoreHosts);
