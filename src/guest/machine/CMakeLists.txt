@@ -8,7 +8,7 @@ add_custom_command(
   DEPENDS vdso/vdso.sx vdso/vdso.lds)
 set_source_files_properties(vdso/image.S PROPERTIES OBJECT_DEPENDS ${vdso} COMPILE_DEFINITIONS VDSO_FILE="${vdso}")
 
-simclock_library(machine RECURSE LINKS simclock_base simclock_cpu Zydis libasmjit.a)
+simclock_library(machine RECURSE LINKS simclock_base simclock_blocks simclock_cpu Zydis libasmjit.a)
 target_compile_definitions(simclock_machine PRIVATE ASMJIT_STATIC)
 
 # Arenas hold pointers to code, so the code must be at one address in every worker, clear of guests (see layout.h).

@@ -6,11 +6,17 @@
 
 #include "base/doubt.h"
 #include "base/error.h"
-#include "base/hash_avx2.h"
 #include "guest/machine/address_space.h"
 
 namespace simclock::machine {
 namespace {
+
+// It is drawn as the worker starts, so that all of the worker's host processes have the same.
+const blocks::NameKey key_of_pages = [] {
+  blocks::NameKey key;
+  key.draw();
+  return key;
+}();
 
 void append_page(std::vector<Range>& runs, uint64_t page) {
   if (runs.empty() || runs.back().end != page) {
@@ -57,7 +63,7 @@ PageKind Family::classify(const AddressSpace& member, uint64_t page, bool is_unc
     const auto shared_it = [&](const AddressSpace* other) { return has_page(other->kinship.inherited, page); };
     if (has_stranger_ ||
         ((!is_unchanged || doubts_unchanged_pages()) && std::any_of(members_.begin() + 1, members_.end(), shared_it))) {
-      heads_pages_.push_back({page, hash128_with_avx2(host_pointer(page), kPageSize)});
+      heads_pages_.push_back({page, key_of_pages.name_of(host_pointer(page))});
     }
     return kind;
   }
@@ -72,7 +78,7 @@ bool Family::is_like_heads(const AddressSpace& member, uint64_t page, bool is_un
   const auto has_heads_hash = [&] {
     const auto heads = std::ranges::lower_bound(heads_pages_, page, {}, &HashedPage::address);
     return heads != heads_pages_.end() && heads->address == page &&
-           XXH128_isEqual(heads->hash, hash128_with_avx2(host_pointer(page), kPageSize)) != 0;
+           heads->hash == key_of_pages.name_of(host_pointer(page));
   };
   if (!is_unchanged || member.kinship.head != head().lineage().number) {
     return has_heads_hash();

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <xxhash.h>
-
 #include <cstdint>
 #include <vector>
 
+#include "blocks/name.h"
 #include "guest/machine/memory/page_runs.h"
 
 namespace simclock::machine {
@@ -29,10 +28,10 @@ class Family {
   void finish(const AddressSpace& member, bool is_watched);
 
  private:
-  // No process can read another's memory, so they compare hashes.
+  // No process can read another's memory, so they compare hashes. Those have a key that no guest sees.
   struct HashedPage {
     uint64_t address;
-    XXH128_hash_t hash;
+    blocks::Name hash;
   };
 
   [[nodiscard]] bool is_like_heads(const AddressSpace& member, uint64_t page, bool is_unchanged) const;
