@@ -11,6 +11,7 @@
 #include "base/anchored.h"
 #include "base/disk_wait.h"
 #include "base/error.h"
+#include "base/link_counts.h"
 #include "base/on_exit.h"
 #include "base/throwaway_run.h"
 
@@ -116,9 +117,12 @@ void write_file_durably_with_mode(const std::filesystem::path& path, ByteView co
 bool share_file(const std::filesystem::path& file, const std::filesystem::path& as) {
   const DiskWait waiting(as);
   if (link(file.c_str(), as.c_str()) == 0) {
-    return true;
-  }
-  if (errno != EPERM && errno != EOPNOTSUPP && errno != ENOSYS && errno != EMLINK && errno != EXDEV) {
+    // Whoever changes a file in place asks its link count whether it is shared, so no link may be hidden from that.
+    if (is_link_counted(file, as)) {
+      return true;
+    }
+    check_call(unlink(as.c_str()), "cannot remove " + as.string());
+  } else if (errno != EPERM && errno != EOPNOTSUPP && errno != ENOSYS && errno != EMLINK && errno != EXDEV) {
     throw_errno("cannot link " + as.string());
   }
   const std::filesystem::path partial = as.parent_path() / (".simclock-copy-" + std::to_string(gettid()) + ".partial");

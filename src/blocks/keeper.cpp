@@ -9,6 +9,7 @@
 #include "base/disk_reserve.h"
 #include "base/disk_wait.h"
 #include "base/error.h"
+#include "base/link_counts.h"
 #include "base/on_exit.h"
 #include "blocks/collection.h"
 #include "blocks/index.h"
@@ -79,10 +80,7 @@ std::vector<PackNumber> choose_within_room(const Tables& tables, double most_sto
 // Workers may hold it open for long, and it would keep its room.
 void empty_and_remove(const fs::path& file) {
   const DiskWait waiting(file);
-  if (has_one_name(file)) {
-    std::error_code ignored;
-    fs::resize_file(file, 0, ignored);
-  }
+  empty_if_last_name(file);
   unlink(file.c_str());
 }
 

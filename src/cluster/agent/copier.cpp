@@ -213,7 +213,8 @@ void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
                         const std::stop_token& stop) {
   const StoredFile& file = wanted.file;
   const bool is_final = is_final_file(file.name);
-  if (!stop.stop_requested() && (store_.holds(file) || (is_final && store_.take_from_checkpoints(file)))) {
+  if (!stop.stop_requested() &&
+      (is_final ? store_.holds_final_file(file, [] {}) || store_.take_from_checkpoints(file) : store_.holds(file))) {
     return;
   }
   // No guest needs room any more.

@@ -72,6 +72,9 @@ SoundCopies check_copies(const CopyCheck& request, const std::filesystem::path& 
       return read_copy(folder / place.file, place.offset, log.length, add) && checksum.value() == log.checksum;
     };
     check(log.name, [&](const auto&) {
+      if (is_final_file(log.name)) {
+        return FileStore(folder).holds_final_file(log, on_progress);
+      }
       return is_at({log.name}) || std::ranges::any_of(places_in_volumes(folder, log.name, log.length), is_at);
     });
   }

@@ -10,6 +10,7 @@
 #include "base/disk_wait.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/link_counts.h"
 #include "base/on_exit.h"
 #include "base/parallel.h"
 #include "cluster/protocol/election.h"
@@ -30,15 +31,10 @@ void empty_files_in(const fs::path& folder) {
     return;
   }
   for (fs::recursive_directory_iterator file(folder, error); !error && file != fs::end(file); file.increment(error)) {
-    if (std::error_code ignored;
-        fs::is_regular_file(file->symlink_status(ignored)) && file->hard_link_count(ignored) == 1) {
-      fs::resize_file(file->path(), 0, ignored);
-    }
+    empty_if_last_name(file->path());
   }
 }
 
-// Syncs that wait together share one flush of the disk.
-constexpr size_t kSyncThreads = 8;
 constexpr const char* kUnfinishedMark = "unfinished";
 constexpr uint64_t kBytesBetweenStops = 16 << 20;
 
@@ -51,7 +47,7 @@ void add_files(Inventory& files, const fs::path& folder, const fs::path& inner) 
   for (const fs::path& entry : list_folder(folder / inner)) {
     const fs::path name = inner / entry.filename();
     if (const auto stamp = stamp_of(entry)) {
-      files.emplace(name, stamp->size);
+      files.emplace(name, is_final_file(name) ? mendable_length(folder, name, stamp->size) : stamp->size);
     } else if (name == kLogsFolder || name == kParityFolder || has_epochs(name) || has_epochs(inner)) {
       add_files(files, folder, name);
     }
@@ -115,6 +111,19 @@ bool FileStore::holds(const StoredFile& file) {
   return remember_if_sound(file, checksum);
 }
 
+bool FileStore::holds_final_file(const StoredFile& file, const std::function<void()>& on_progress) {
+  const fs::path path = path_inside(folder_, file.name);
+  return stamp_of(path) && read_and_renew_parity(folder_, file.name, file.length, [&](const OnData& on_data) {
+           StreamHash checksum;
+           read_copy(path, 0, file.length, [&](ByteView chunk) {
+             on_data(checksum.length(), chunk);
+             checksum.add(chunk);
+             on_progress();
+           });
+           return remember_if_sound(file, checksum);
+         });
+}
+
 bool FileStore::holds_new_piece(const StoredFile& piece) {
   if (!gets_parity(piece.name)) {
     return holds(piece);
@@ -163,7 +172,9 @@ bool FileStore::gets_parity(const std::string& name) const {
 }
 
 bool FileStore::mend(const StoredFile& file) {
-  const bool is_here = stamp_of(path_inside(folder_, file.name)).value_or(FileStamp{}).size >= file.length;
+  const auto stamp = stamp_of(path_inside(folder_, file.name));
+  const bool is_here =
+      stamp && (stamp->size >= file.length || mendable_length(folder_, file.name, stamp->size) >= file.length);
   return is_here && gets_parity(file.name) && fetch(file, [&](uint64_t offset, const auto& on_chunk) {
            demand_room_for_records(folder_, file.length - offset);
            return read_mended(folder_, file.name, offset, file.length - offset, on_chunk);
@@ -227,7 +238,11 @@ bool FileStore::fetch(const StoredFile& file, const Source& source) {
 
 void FileStore::sync(const std::vector<std::string>& names) {
   std::set<std::string> folders;
+  std::vector<std::string> parities;
   for (const std::string& name : names) {
+    if (is_final_file(name)) {
+      parities.push_back(parity_name(name));
+    }
     for (fs::path folder = name; !folder.empty();) {
       folders.insert(folder = folder.parent_path());
     }
@@ -242,6 +257,7 @@ void FileStore::sync(const std::vector<std::string>& names) {
   for (const std::string& folder : folders) {
     sync_path(folder_ / folder);
   }
+  sync_parity(folder_, parities);
   const std::scoped_lock lock(mutex_);
   copies_.insert(names.begin(), names.end());
 }

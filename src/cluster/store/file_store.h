@@ -19,6 +19,8 @@ namespace simclock::cluster {
 inline constexpr const char* kScratchFolder = "scratch";
 // Of a file that is being fetched.
 inline constexpr const char* kPartialSuffix = ".partial";
+// Syncs that wait together share one flush of the disk.
+inline constexpr size_t kSyncThreads = 8;
 
 // The logs, checkpoints and final files in a host's folder for one run. It trusts no file that it has not checked since
 // the file last changed. Threads may work on different files at once. Disk errors throw std::system_error.
@@ -30,6 +32,7 @@ class FileStore {
   explicit FileStore(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
+  // In both, a final file that has lost its end has its whole length, if its parity can give that back.
   [[nodiscard]] Inventory inventory() const;
   [[nodiscard]] Inventory final_files() const;
 
@@ -37,6 +40,8 @@ class FileStore {
   void guard_pieces() { guards_pieces_ = true; }
 
   bool holds(const StoredFile& file);
+  // The same for a final file, which no patrol reads. It trusts no stamp, and makes useless parity again.
+  bool holds_final_file(const StoredFile& file, const std::function<void()>& on_progress);
   // The same for one that a worker has just written. Its parity is made from that reading.
   bool holds_new_piece(const StoredFile& piece);
   // Gives a pack or catalog that workers have left a second name, among the epoch's final files, and returns that.
@@ -48,6 +53,7 @@ class FileStore {
   // The same from this host's own damaged copy and its parity. Throws NoRoomForRecords.
   bool mend(const StoredFile& file);
   // Puts the files, and the folders that lead to them, on disk. They then count as copies, until the next epoch.
+  // A final file's parity goes with it.
   void sync(const std::vector<std::string>& names);
   // Makes the log that this host's workers append to.
   [[nodiscard]] FileDescriptor begin_log(const std::string& name) const;

@@ -133,6 +133,7 @@ void end_logs_with(const FileStore& store, const Ledger& ledger) try {
     }
   }
   fs::remove(store.folder() / own_log);
+  sync_parity_of_records(store.folder());
 } catch (const std::system_error&) {
   // What is saved of the logs has not been touched.
 }

@@ -7,12 +7,14 @@
 #include <cstddef>
 #include <cstring>
 #include <optional>
+#include <set>
 
 #include "base/disk_reserve.h"
 #include "base/disk_wait.h"
 #include "base/file_descriptor.h"
 #include "base/hash.h"
 #include "base/on_exit.h"
+#include "base/parallel.h"
 #include "base/stream_hash.h"
 #include "cluster/protocol/ledger.h"
 #include "cluster/store/disk.h"
@@ -272,12 +274,51 @@ void ParityWriter::flush() try {
   is_stored_ = false;
 }
 
+void sync_parity(const fs::path& run_folder, const std::vector<std::string>& parities) {
+  std::set<std::string> with_folders;
+  for (const std::string& parity : parities) {
+    for (fs::path name = parity; !name.empty(); name = name.parent_path()) {
+      with_folders.insert({name, name.parent_path()});
+    }
+  }
+  const std::vector<std::string> names(with_folders.begin(), with_folders.end());
+  in_parallel(names.size(), kSyncThreads, [&](size_t item, size_t) {
+    try {
+      sync_path(run_folder / names[item]);
+    } catch (const std::system_error&) {
+      // There may have been no room for it.
+    }
+  });
+}
+
+void sync_parity_of_records(const fs::path& run_folder) {
+  std::vector<std::string> parities;
+  for (const fs::path& folder : {run_folder / kParityFolder, run_folder / kParityFolder / kParityOfSentFolder}) {
+    for (const fs::path& parity : list_folder(folder)) {
+      parities.push_back(parity.lexically_relative(run_folder));
+    }
+  }
+  sync_parity(run_folder, parities);
+}
+
+uint64_t mendable_length(const fs::path& run_folder, const std::string& name, uint64_t size) {
+  const fs::path parity = run_folder / parity_name(name);
+  std::error_code has_none;
+  const uint64_t last = (fs::file_size(parity, has_none) - 1) / sizeof(ParityStripe);
+  const uint64_t length = has_none ? 0 : last * kStripeBytes + load_stripe(parity, last)->length;
+  // The parity itself may be what is damaged.
+  return length > size && read_mended(run_folder, name, size, length - size, [](ByteView) {}) ? length : size;
+}
+
 bool read_mended(const fs::path& run_folder, const std::string& name, uint64_t offset, uint64_t length,
                  const std::function<void(ByteView)>& on_chunk) {
   const fs::path file = path_inside(run_folder, name);
   std::error_code ignored;
   const bool may_mend = may_have_parity(name) && fs::exists(run_folder / parity_name(name), ignored);
-  const uint64_t size = may_mend ? stamp_of(file).value_or(FileStamp{}).size : 0;
+  const uint64_t present = may_mend ? stamp_of(file).value_or(FileStamp{}).size : 0;
+  // Other files are cut on purpose, and what they have lost must not come back.
+  const bool is_never_cut = is_piece(name) || is_final_file(name);
+  const uint64_t size = may_mend && is_never_cut ? std::max(present, offset + length) : present;
   while (length > 0 && offset < size) {
     const uint64_t from = offset - offset % kBlockBytes;
     const uint64_t wanted = std::min({length, size - offset, kChunkBytes - offset % kChunkBytes});
@@ -327,6 +368,7 @@ bool read_and_renew_parity(const fs::path& run_folder, const std::string& name, 
   // The old one may still mend most of the file.
   if (renewed.is_stored()) {
     fs::rename(run_folder / part, run_folder / parity_name(name), ignored);
+    sync_parity(run_folder, {parity_name(name)});
   }
   if (!stamp_of(run_folder / name)) {
     fs::remove(run_folder / parity_name(name), ignored);  // It was pruned meanwhile.

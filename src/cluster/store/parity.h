@@ -3,13 +3,14 @@
 // Rot is found only by reading, and the other copy may be lost before that. So each copy of a file that saved records
 // need has a parity file, from which it can be mended on its own. For each MiB, that has the checksums of its blocks,
 // and two checks of every eighth, as in RAID 6. A block is replaced only by one with the right checksum, so parity that
-// is itself damaged or missing does no harm. It is not synced, and a failure to write it is passed over. So it may be
-// of an earlier `setup`, which is therefore mended only if it fails its own checksum.
+// is itself damaged or missing does no harm. It is synced only once no rereading will renew it, and a failure to write
+// it is passed over. So it may be of an earlier `setup`, which is therefore mended only if it fails its own checksum.
 
 #include <filesystem>
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/content_id.h"
@@ -55,7 +56,16 @@ class ParityWriter {
   std::unique_ptr<ParityStripe> stripe_;
 };
 
-// Like read_copy, but blocks that are damaged or cannot be read are mended on the way, where the parity allows.
+// Puts parity files, and the folders that lead to them, on disk. A failure is passed over.
+void sync_parity(const std::filesystem::path& run_folder, const std::vector<std::string>& parities);
+// The same for all that the logs and the scenario's files have.
+void sync_parity_of_records(const std::filesystem::path& run_folder);
+
+// Of a file that has `size` bytes on disk. It is more if the file has lost an end that its parity can give back.
+uint64_t mendable_length(const std::filesystem::path& run_folder, const std::string& name, uint64_t size);
+
+// Like read_copy, but blocks that are damaged or cannot be read are mended on the way, where the parity allows. So is
+// the lost end of a piece or a final file.
 bool read_mended(const std::filesystem::path& run_folder, const std::string& name, uint64_t offset, uint64_t length,
                  const std::function<void(ByteView)>& on_chunk);
 

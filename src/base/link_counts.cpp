@@ -1,0 +1,42 @@
+#include "base/link_counts.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+namespace simclock {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool claims_one_name(const fs::path& file) {
+  struct stat status {};
+  return lstat(file.c_str(), &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink == 1;
+}
+
+bool claims_two_names(const fs::path& file) {
+  std::error_code gone;
+  return fs::hard_link_count(file, gone) == 2;
+}
+
+}  // namespace
+
+// Either name may be removed meanwhile, and the other is then truly the only one.
+bool is_link_counted(const fs::path& first, const fs::path& second) {
+  std::error_code unknown;
+  return !(claims_one_name(first) || claims_one_name(second)) ||
+         !(fs::exists(first, unknown) && fs::exists(second, unknown));
+}
+
+void empty_if_last_name(const fs::path& file) {
+  const fs::path trial = file.string() + ".counted";
+  if (!claims_one_name(file) || link(file.c_str(), trial.c_str()) != 0) {
+    return;
+  }
+  const bool is_last = claims_two_names(file) && claims_two_names(trial);
+  unlink(trial.c_str());
+  if (std::error_code ignored; is_last) {
+    fs::resize_file(file, 0, ignored);
+  }
+}
+
+}  // namespace simclock

@@ -1,0 +1,121 @@
+"""What keeps a host's copy of guests' final files sound after the end: its own name for the bytes, and its parity."""
+
+import os
+import shutil
+from random import Random
+
+import pytest
+
+from support.disk_faults import DiskFault
+from support.harness import BUILD, live_glob, live_packs, wait_for
+
+SIZE = 6 << 20
+WRITER = f"import random, time; open('data', 'wb').write(random.Random(0).randbytes({SIZE})); time.sleep(2)"
+SCENARIO = {"duration": "9s", "guests": {"db": {"run": [{"command": ["python3", "-c", WRITER]}], "keep": "none"}}}
+DATA = Random(0).randbytes(SIZE)
+
+
+def final_files(rig, host):
+    return sorted(live_glob(rig.data(host), "runs/*/files/*/*"))
+
+
+def parity_of(file):
+    return file.parents[2] / "parity" / file.relative_to(file.parents[2])
+
+
+def fetched(rig, run):
+    out = rig.tool.fresh_path("fetched")
+    rig.command("files", run.dir, run.dir, out=out).wait()
+    return (out / "db/data").read_bytes()
+
+
+def rig_without_link_counts(make_rig, hosts):
+    library = BUILD / "tests/checker/libuncounted_links.so"
+    assert library.exists(), f"{library} is not built, and the loader would go on without it"
+    rig = make_rig(hosts)
+    for host in rig.hosts:
+        rig.kill_agent(host)
+        rig.start_agent(host, ["env", f"LD_PRELOAD={library}"])
+    return rig
+
+
+def test_tidying_empties_no_file_with_another_name_where_links_are_not_counted(simclock, make_rig):
+    rig = rig_without_link_counts(make_rig, 1)
+    with simclock.held_at(1):
+        run = rig.start(SCENARIO, host_timeout="60s")
+        wait_for(lambda: live_packs(rig.data(0)), "a pack")
+        (epoch,) = live_glob(rig.data(0), "runs/*/scratch/*")
+        backup = rig.data(0).parent / "backup"
+        backup.write_text("kept")
+        (epoch / "linked").hardlink_to(backup)
+    run.wait()
+    wait_for(lambda: not epoch.exists(), "the tidying")
+    assert backup.read_text() == "kept"
+    assert fetched(rig, run) == DATA
+
+
+def test_a_new_run_shares_no_file_with_the_old_one_where_links_are_not_counted(simclock, make_rig):
+    rig = rig_without_link_counts(make_rig, 1)
+    with simclock.held_at(1):
+        run = rig.start(SCENARIO, host_timeout="60s", checkpoint_every="50ms")
+        wait_for(lambda: any(line["checkpoint_ns"] == 1e9 for line in run.progress), "the checkpoint")
+        run.process.kill()
+        run.wait(None)
+        rig.kill_agent(0)
+    rig.start_agent(0, ["env", f"LD_PRELOAD={BUILD}/tests/checker/libuncounted_links.so"])
+    rig.resume(simclock.fresh_path("new"), run=run.summary["run"], as_new_run=True).wait()
+    logs = live_glob(rig.data(0), "runs/*/records/000001-*.log")
+    assert len({log.parents[1] for log in logs}) == 2
+    assert {log.stat().st_nlink for log in logs} == {1}
+
+
+def test_parity_is_synced_before_the_run_ends(simclock, make_rig):
+    rig = make_rig(2)
+    watches = [DiskFault(simclock).restart_agent(rig, host).begin("sync", "*/parity*", times=0) for host in rig.hosts]
+    rig.start(SCENARIO, host_timeout="60s").wait()
+    for host, watch in zip(rig.hosts, watches):
+        (folder,) = live_glob(rig.data(host), "runs/*")
+        wanted = [parity_of(file) for file in final_files(rig, host)] + live_glob(folder, "parity/0*")
+        synced = {path.partition(f"/{folder.name}/")[2] for _, path in watch.calls}
+        assert len(wanted) > 2
+        for parity in wanted:
+            assert {str(each.relative_to(folder)) for each in (parity, parity.parent)} <= synced
+
+
+@pytest.mark.parametrize("command", ["collect", "resume"])
+def test_useless_parity_is_made_again(simclock, make_rig, command):
+    rig = make_rig(2)
+    run = rig.start(SCENARIO, host_timeout="60s").wait()
+    parities = {parity_of(file): parity_of(file).read_bytes() for host in rig.hosts for file in final_files(rig, host)}
+    for number, (parity, contents) in enumerate(parities.items()):
+        parity.unlink() if number % 2 else parity.write_bytes(bytes(len(contents)))
+    if command == "collect":
+        rig.collect(run.dir).wait()
+    else:
+        rig.resume(simclock.fresh_path("again"), run=run.summary["run"]).wait()
+    assert len(parities) >= 4 and all(parity.read_bytes() == contents for parity, contents in parities.items())
+
+
+def cut_ends(files, lost):
+    for file in files:
+        os.truncate(file, max(file.stat().st_size - lost, 0))
+
+
+@pytest.mark.parametrize("lost", [100, 60 << 10])
+def test_a_last_copy_that_has_lost_its_end_is_mended(simclock, make_rig, lost):
+    rig = make_rig(2)
+    run = rig.start(SCENARIO, host_timeout="60s").wait()
+    whole = {file.name: file.read_bytes() for file in final_files(rig, 1)}
+    shutil.rmtree(final_files(rig, 0)[0].parent)
+    cut_ends(final_files(rig, 1), lost)
+    assert fetched(rig, run) == DATA
+    rig.resume(simclock.fresh_path("again"), run=run.summary["run"]).wait()
+    for host in rig.hosts:
+        assert {file.name: file.read_bytes() for file in final_files(rig, host)} == whole
+
+
+def test_a_local_host_s_copy_that_has_lost_its_end_is_mended(simclock, tmp_path):
+    run = simclock.run(SCENARIO)
+    cut_ends(live_glob(run.dir, "agents/*/runs/*/files/*/*"), 100)
+    simclock("files", run.dir, "db", out="out")
+    assert (tmp_path / "out/data").read_bytes() == DATA
