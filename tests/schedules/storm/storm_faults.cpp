@@ -335,7 +335,9 @@ void Storm::perhaps_try_collecting(double chance) {
   } else if (chronicle_.copies_promised > 2) {
     lost.insert(schedule_.any_host());
   }
-  const auto trial = [this, lost] {
+  const auto trial = [this, lost, was_adding = !running({Verb::kAdd}).empty()] {
+    // A folder knows of a new host only once `add` has returned. Until then the operator must name that host.
+    stays_at_home_ &= !was_adding;
     narrate([&] { return "a trial begins: all lose power, and all return but " + host_names(lost); });
     schedule_.end_faults();
     for (const auto& [host, role] : roles_) {
