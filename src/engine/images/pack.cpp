@@ -96,6 +96,8 @@ WrittenPack PackWriter::finish() {
   table += as_text(bytes_of(Trailer{table.size(), checksum_of(as_view(table))}));
   append(unwritten_, as_view(table));
   flush(unwritten_);
+  // XFS sets room aside past the end of a file that is reopened to grow, and only this gives it back.
+  std::filesystem::resize_file(path_, flushed_.length());
   stored_bytes_ += table.size();
   return {path_.filename(), flushed_.length(), flushed_.value()};
 }

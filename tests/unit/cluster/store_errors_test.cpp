@@ -129,6 +129,17 @@ TEST_F(StoreErrors, APackIsSummedAsItIsWritten) {
   EXPECT_FALSE(FileStore(folder.path).holds({name, length, checksum}));
 }
 
+// XFS sets room aside by itself, as this test does.
+TEST_F(StoreErrors, AFinishedPackKeepsNoRoomPastItsEnd) {
+  CheckpointRoom room;
+  engine::PackWriter writer(folder.path / "pack", room);
+  writer.add(as_view("a chunk"));
+  ASSERT_EQ(fallocate(FileDescriptor::open(folder.path / "pack", O_WRONLY).get(), FALLOC_FL_KEEP_SIZE, 0, 4 << 20), 0);
+  ASSERT_GE(bytes_taken_by(folder.path), 4U << 20);
+  writer.finish();
+  EXPECT_LT(bytes_taken_by(folder.path), 4U << 20);
+}
+
 TEST_F(StoreErrors, DamageToAnyPartOfASentFileIsFoundAndIsNotBorrowed) {
   folder.write("original", std::string(5000, 'a') + std::string(3 << 20, '\0') + "end");
   const auto original = FileDescriptor::open(folder.path / "original", O_RDONLY);
