@@ -391,7 +391,7 @@ TEST(Racks, OneOfTwoThatHaveSwappedAddressesJoinsThoughItMissesTheTakeover) {
     EXPECT_EQ(racks_in_ledger(schedule), "ababa");
     const Command& attached = attach(schedule);
     schedule.run_for(2s);
-    EXPECT_THAT(attached.summary.warnings, testing::Each(testing::Not(testing::EndsWith("is left out: "))));
+    EXPECT_THAT(attached.summary.warnings, testing::Each(testing::Not(testing::EndsWith("left out: "))));
   });
 }
 

@@ -1,4 +1,4 @@
-"""A disk that fills while the other hosts have room."""
+"""A disk that fills while the others have room."""
 
 import subprocess
 
@@ -21,3 +21,17 @@ def test_guests_are_parted_before_they_fill_a_disk_though_no_checkpoint_is_due(s
         run = rig.start({"duration": "20s", "guests": {"g": guests}}, checkpoint_every="1h", host_timeout="1h")
         wait_for(lambda: "leaves the fullest disk more room" in run.said, "a move")
     assert not run.wait().summary["recoveries"]
+
+
+def test_collect_onto_a_full_disk_says_that_it_failed_and_can_be_given_again(make_rig):
+    rig = make_rig(3)
+    cluster = rig.cluster_file([0, 1])
+    run = rig.start({"duration": "1s", "guests": {"g": {"run": "head -c 8M /dev/urandom"}}}, cluster=cluster).wait()
+    out = rig.data(2).parent / "collected"
+    rig.resize_disk(2, "4m")
+    summary = rig.collect(out, run=run.summary["run"], cluster=cluster).wait(1).summary
+    assert summary["status"] == "failed" and "No space left" in summary["reason"]
+    rig.free_disk(2)
+    again = rig.collect(out, cluster=cluster).wait()
+    assert again.digest == run.digest and again.summary["status"] == "completed"
+    assert "No space left" not in str(again.summary)

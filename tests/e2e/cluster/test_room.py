@@ -201,6 +201,26 @@ def test_a_checkpoint_leaves_guests_their_room_even_while_it_is_written(simclock
     assert run.wait().summary["recoveries"] == []
 
 
+def test_a_later_checkpoint_leaves_room_for_the_files_that_an_earlier_one_shares(simclock, make_rig):
+    script = """if True:
+        import os, time
+        file = open("/tmp/hoard", "wb", buffering=0)
+        file.write(os.urandom(60 << 20))
+        time.sleep(2)
+        held = os.urandom(148 << 20)
+        time.sleep(2)
+        os.remove("/tmp/hoard")"""
+    scenario = {"duration": "100s", "guests": {"g": {"run": ["/usr/bin/python3", "-c", script], "cpu": "free"}}}
+    with simclock.held_at(1) as gate:
+        run = small_disks(make_rig, 1, "250m").start(scenario, checkpoint_every="300ms", host_timeout="1h")
+        until(run, lambda line: line["checkpoint_ns"] == 1e9)
+        gate.move_to(3 * 10**9)
+        until(run, lambda line: line["checkpoint_ns"] == 3e9 or "did not fit" in run.said)
+        # It would leave about 35 MiB, and the files alone demand 31.
+        assert "did not fit" in run.said
+    assert run.wait().summary["recoveries"] == []
+
+
 def test_a_checkpoint_gives_way_to_records(simclock, make_rig, hoarders):
     scenario = hoarders(1, memory=60)
     script = "sleep 6; for n in $(seq 50); do head -c 1M /dev/urandom; sleep 0.1; done"
@@ -279,6 +299,19 @@ def test_what_a_crash_left_on_full_disks_does_not_bar_resume(simclock, make_rig,
         subprocess.run(["dd", "if=/dev/zero", f"of={folder}/pack-0.partial", "bs=1M"], capture_output=True)
         rig.start_agent(host)
     assert rig.resume(run.dir).wait().digest == simclock.run(scenario).digest
+
+
+def test_no_warning_says_that_a_host_which_is_back_is_left_out(simclock, make_rig, hoarders):
+    rig = make_rig(3)
+    with checkpointed(simclock, rig, hoarders(3)) as run:
+        run.process.kill()
+        run.wait(status=None)
+        rig.kill_agent(2)
+        run = rig.resume(run.dir)
+        wait_for(lambda: "is left out" in run.said, "the host to be missed")
+        rig.start_agent(2)
+        until(run, lambda line: "host2 is back" in run.said and states(run) == ["member"] * 3)
+    assert "was left out" in str(run.wait().warnings) and "is left out" not in str(run.warnings)
 
 
 def test_a_host_that_missed_the_end_gives_its_room_back(simclock, make_rig, hoarders):

@@ -26,9 +26,9 @@ namespace {
 namespace fs = std::filesystem;
 
 void take_back_findings(Summary& summary) {
-  if (!summary.ended && summary.cause == FailureCause::kLostRecords) {
-    summary.status = "running";
-    summary.cause = FailureCause::kOther;
+  if (!summary.ended &&
+      (summary.cause == FailureCause::kLostRecords || std::ranges::count(summary.rechecked, summary.reason) > 0)) {
+    summary.end_as({"running"});
   }
   for (const std::string& finding : std::exchange(summary.rechecked, {})) {
     std::erase(summary.warnings, finding);
@@ -237,7 +237,25 @@ void complete_usage(const ResultsFolder& folder, const Ledger& ledger, const sce
 
 Summary collect_run(const Invocation& invocation, const std::string& run) {
   ResultsFolder folder(invocation.results);
-  return collect_in(folder, invocation, identify_run(folder, invocation, run));
+  const bool is_new = !folder.summary();
+  Summary summary = identify_run(folder, invocation, run);
+  if (!is_new) {
+    return collect_in(folder, invocation, std::move(summary));
+  }
+  // The summary that names the run says "running", which no other command is there to put right.
+  folder.reserve_space();
+  const OnExit release([&] { folder.release_reserve(); });
+  try {
+    return collect_in(folder, invocation, std::move(summary));
+  } catch (const std::runtime_error& error) {
+    folder.release_reserve();
+    if (std::optional<Summary> left = folder.summary(); left && left->status == "running") {
+      left->end_as({"failed", fmt::format("the run could not be collected: {}", error.what())});
+      add_finding(*left, left->reason);
+      folder.write(*left);
+    }
+    throw;
+  }
 }
 
 Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary summary,

@@ -114,9 +114,9 @@ void Reporter::on_rejected(HostId host, const std::string& problem) {
   // With no problem it has not been called yet, and a warning now would hide the reason that may follow.
   if (!problem.empty() && !hosts_[host].address.empty() && hosts_[host].state != "drained" &&
       rejected_.insert(host).second) {
-    const std::string warning = fmt::format("{} ({}) is left out: {}", host_name(host), hosts_[host].address, problem);
-    add_warning(summary_, warning);
-    observer_.on_news(warning);
+    // The summary outlasts that, so only hosts.json says where the host stands now.
+    add_warning(summary_, fmt::format("{} ({}) was left out: {}", host_name(host), hosts_[host].address, problem));
+    observer_.on_news(fmt::format("{} ({}) is left out: {}", host_name(host), hosts_[host].address, problem));
   }
 }
 
