@@ -2,6 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <stdexcept>
+
+#include "base/file_names.h"
+
 namespace simclock::cluster {
 
 std::string host_name(HostId host) {
@@ -131,6 +135,12 @@ std::vector<StoredFile> History::files() const {
   std::vector<StoredFile> all = ledger.results();
   all.insert(all.begin(), manifest.pieces.begin(), manifest.pieces.end());
   return all;
+}
+
+void StoredFile::require_own_name() const {
+  if (!stays_inside(name)) {
+    throw std::runtime_error("the hosts' data is damaged: it names a file outside the run's folder");
+  }
 }
 
 }  // namespace simclock::cluster

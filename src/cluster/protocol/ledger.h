@@ -66,7 +66,16 @@ struct StoredFile {
   uint64_t checksum = 0;
 
   bool operator==(const StoredFile&) const = default;
-  SIMCLOCK_FIELDS(name, length, checksum)
+  // Hosts write and remove files by this name, and a ledger or manifest may have come in anyone's results folder.
+  template <class Archive>
+  void serialize(Archive& archive) {
+    archive(name, length, checksum);
+    if constexpr (Archive::is_loading::value) {
+      require_own_name();
+    }
+  }
+  // Throws std::runtime_error if it leads out of the run's folder.
+  void require_own_name() const;
 };
 
 // What a host's folder appears to hold: names and lengths, not yet checked.

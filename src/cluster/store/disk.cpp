@@ -16,6 +16,7 @@
 #include "base/disk_wait.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/file_names.h"
 #include "base/on_exit.h"
 #include "base/stream_hash.h"
 #include "base/throwaway_run.h"
@@ -219,12 +220,10 @@ void make_folders_for(fs::path folder, const fs::path& name) {
 }
 
 fs::path path_inside(const fs::path& folder, const std::string& name) {
-  const fs::path relative(name);
-  if (name.empty() || relative.is_absolute() || name.find('\0') != std::string::npos ||
-      std::find(relative.begin(), relative.end(), "..") != relative.end()) {
+  if (name.empty() || !stays_inside(name)) {
     throw std::invalid_argument(fmt::format("'{}' is not a name inside {}", name, folder.string()));
   }
-  return folder / relative;
+  return folder / name;
 }
 
 }  // namespace simclock::cluster

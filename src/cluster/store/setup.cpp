@@ -1,8 +1,10 @@
 #include "cluster/store/setup.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "base/compression.h"
+#include "base/file_names.h"
 #include "base/hash.h"
 #include "base/serialize.h"
 #include "cluster/store/disk.h"
@@ -18,6 +20,18 @@ std::string read_stored_setup(const std::filesystem::path& run_folder) {
   read_copy(run_folder / kSetupFile, 0, std::numeric_limits<int64_t>::max(),
             [&](ByteView chunk) { file += as_text(chunk); });
   return file;
+}
+
+// These become parts of paths, and a setup may have come in anyone's results folder.
+Setup with_checked_names(Setup setup) {
+  const auto is_sound = [](const BundleEntry& entry) {
+    return stays_inside(entry.name) && (entry.strong_id.empty() || is_file_name(entry.strong_id));
+  };
+  if (!std::ranges::all_of(setup.scenario.guests, is_file_name, &scenario::Guest::name) ||
+      !std::ranges::all_of(setup.bundle, is_sound)) {
+    throw std::runtime_error("the run's setup is damaged: the name of a guest or a file leads out of its folder");
+  }
+  return setup;
 }
 
 }  // namespace
@@ -37,7 +51,10 @@ std::string encode_setup(const Setup& setup) { return seal(kSetupKind, compress(
 
 std::optional<Setup> decode_setup(std::string_view file) {
   const auto opened = unseal(kSetupKind, file);
-  return opened ? std::optional(decode_stored<Setup>(decompress(opened->payload), opened->format)) : std::nullopt;
+  if (!opened) {
+    return std::nullopt;
+  }
+  return with_checked_names(decode_stored<Setup>(decompress(opened->payload), opened->format));
 }
 
 std::optional<uint64_t> setup_checksum(std::string_view file) {

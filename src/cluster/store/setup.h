@@ -66,7 +66,7 @@ struct Setup {
 std::map<ContentId, std::string> sources_of_sent_files(const Setup& setup);
 
 std::string encode_setup(const Setup& setup);
-// Both return nothing if the file is damaged.
+// Both return nothing if the file is damaged. The first throws std::runtime_error if it has a name that is a path.
 std::optional<Setup> decode_setup(std::string_view file);
 std::optional<uint64_t> setup_checksum(std::string_view file);
 // Of the one in a host's folder for a run. A block that cannot be read is damage too.

@@ -6,6 +6,7 @@
 #include <array>
 #include <set>
 
+#include "base/file_names.h"
 #include "records/store/folder_tree.h"
 #include "records/store/json_file.h"
 #include "records/store/json_list.h"
@@ -519,6 +520,8 @@ std::vector<scenario::Guest> guests_from(const std::vector<std::string_view>& it
       guests[guest] = guest_from(Json::parse(items[guest]), run);
     }
   });
+  // Each names a folder.
+  require(std::ranges::all_of(guests, is_file_name, &scenario::Guest::name), "a guest's name is a path");
   return guests;
 }
 
