@@ -11,15 +11,18 @@
 #include "base/deferred_signals.h"
 #include "base/error.h"
 #include "base/folder_lock.h"
+#include "base/folders.h"
 #include "base/on_exit.h"
 #include "cli/commands.h"
 #include "cli/results_links.h"
 #include "cluster/coordinator/commands/leftovers.h"
 #include "cluster/results/results_folder.h"
+#include "records/analysis/audit/audit.h"
 #include "records/analysis/saved_run.h"
 #include "records/analysis/text.h"
 #include "records/store/file_choice.h"
 #include "scenario/units.h"
+#include "study/own_runs.h"
 #include "study/study.h"
 
 namespace simclock::cli {
@@ -76,10 +79,9 @@ class NamedFiles {
       }
     });
     require_found(!guests.empty());
-    const std::vector<records::FileUnpacker::Missing> missing = unpack(guests);
-    for (const auto& [guest, path, why] : missing) {
-      fmt::print(stderr, "simclock: {}\n",
-                 records::harmless(fmt::format("{}'s {} could not be fetched: {}", run_.name_of(guest), path, why)));
+    const std::vector<std::string> missing = unpack(guests);
+    for (const std::string& complaint : missing) {
+      fmt::print(stderr, "simclock: {}\n", records::harmless(complaint));
     }
     if (!missing.empty()) {
       throw CommandFailed{};
@@ -104,9 +106,8 @@ class NamedFiles {
     if (!guests_.empty() && !guests_[file.guest]) {
       return false;
     }
-    // A name may have what looks like a wildcard.
     return options_.path.empty() ? options_.all || chosen != Chosen::kCopied
-                                 : file.path == options_.path || records::matches_path(options_.path, file.path);
+                                 : records::names_path(options_.path, file.path);
   }
 
   void require_found(bool has_found) const {
@@ -121,12 +122,9 @@ class NamedFiles {
     return run_.name_of(guest) == options_.guest ? "" : run_.name_of(guest);
   }
 
-  // Aside at first, so that no part of a file ever has its name.
-  [[nodiscard]] std::vector<records::FileUnpacker::Missing> unpack(const std::set<GuestId>& guests) const {
+  // Aside at first, so that no part of a file ever has its name. Returns a line for each that is not in place.
+  [[nodiscard]] std::vector<std::string> unpack(const std::set<GuestId>& guests) const {
     const cluster::Summary summary = cluster::ResultsFolder(run_.folder).summary().value_or(cluster::Summary{});
-    if (summary.discarded && !guests.empty()) {
-      throw std::runtime_error("`simclock discard` has removed the run's files from its hosts");
-    }
     records::FileSupply supply = cluster::fetch_from_hosts_of(options_.results, summary, options_.cluster_file);
     const DeferredSignals until_tidy;
     const fs::path aside = make_aside();
@@ -144,9 +142,16 @@ class NamedFiles {
     };
     choice_.replay_some(std::bind_front(&NamedFiles::includes, this),
                         std::bind_front(&records::FileUnpacker::add, &unpacker), add_contents);
-    std::vector<records::FileUnpacker::Missing> missing = unpacker.finish();
+    std::vector<std::string> missing;
+    for (const auto& [guest, path, why] : unpacker.finish()) {
+      missing.push_back(fmt::format("{}'s {} could not be fetched: {}", run_.name_of(guest), path, why));
+    }
     records::sync_trees({aside});
-    records::merge_tree(aside, options_.out);
+    for (const std::string& path : records::deliver_tree(aside, aside.parent_path())) {
+      missing.push_back(fmt::format("{} could not be put in place: a folder, or a link to one, has that name already",
+                                    (options_.out / path).string()));
+    }
+    sync_way_to(fs::absolute(options_.out));
     return missing;
   }
 
@@ -155,7 +160,7 @@ class NamedFiles {
     if (fs::create_directories(options_.out)) {
       fs::permissions(options_.out, fs::perms::owner_all);
     }
-    std::string aside = options_.out / ".simclock-fetching-XXXXXX";
+    std::string aside = fs::canonical(options_.out) / ".simclock-fetching-XXXXXX";
     if (mkdtemp(aside.data()) == nullptr) {
       throw_errno("mkdtemp");
     }
@@ -192,18 +197,17 @@ struct DiscardOptions {
   bool yes = false;
 };
 
-// By their folders.
-std::map<fs::path, cluster::Summary> runs_to_discard(const DiscardOptions& options) {
-  std::map<fs::path, cluster::Summary> runs;
-  if (study::Study::read(options.results)) {
-    for (const fs::directory_entry& entry : fs::directory_iterator(options.results)) {
-      const auto summary =
-          entry.is_directory() && !entry.is_symlink() ? cluster::ResultsFolder(entry).summary() : std::nullopt;
-      if (summary && (options.run.empty() || summary->run == options.run)) {
-        runs[entry] = *summary;
-      }
+study::OwnRuns runs_to_discard(const DiscardOptions& options) {
+  if (const auto study = study::Study::read(options.results)) {
+    study::OwnRuns found = study::find_own_runs(*study, options.results);
+    if (options.run.empty()) {
+      return found;
     }
-    return runs;
+    std::erase_if(found.runs, [&](const auto& each) { return each.second.run != options.run; });
+    if (found.runs.empty()) {
+      throw InputError(fmt::format("the study in {} has no run {}", options.results.string(), options.run));
+    }
+    return {.runs = std::move(found.runs)};
   }
   const auto summary = cluster::ResultsFolder(options.results).summary();
   if (!summary && (options.run.empty() || options.cluster_file.empty())) {
@@ -213,7 +217,18 @@ std::map<fs::path, cluster::Summary> runs_to_discard(const DiscardOptions& optio
   if (summary && !options.run.empty() && summary->run != options.run) {
     throw InputError(fmt::format("{} holds another run, {}", options.results.string(), summary->run));
   }
-  return {{options.results, summary.value_or(cluster::Summary{.run = options.run})}};
+  return {.runs = {{options.results, summary.value_or(cluster::Summary{.run = options.run})}}};
+}
+
+// The hosts' copies are spares only if the folder is whole, and nothing short of an audit shows that.
+std::optional<std::string> find_flaw(records::SavedRun& run) {
+  for (const records::Audit audit = records::audit(run); const records::Finding& finding : audit.findings) {
+    if (finding.problems > 0) {
+      return *finding.examples.begin() +
+             (finding.problems > 1 ? fmt::format(", and {} more", finding.problems - 1) : "");
+    }
+  }
+  return std::nullopt;
 }
 
 std::string describe_loss(const fs::path& results, const cluster::Summary& summary) {
@@ -225,8 +240,9 @@ std::string describe_loss(const fs::path& results, const cluster::Summary& summa
   }
   uint64_t files = 0;
   uint64_t bytes = 0;
+  std::string rest = "the copies from which `collect` mends its folder";
   try {
-    const records::SavedRun run(results);
+    records::SavedRun run(results);
     records::FileChoice(run.folder, run.manifest, records::keeps_of(run.scenario))
         .replay([&](const LeftFile& file, Chosen chosen) {
           if (chosen != Chosen::kCopied && S_ISREG(file.mode)) {
@@ -234,14 +250,17 @@ std::string describe_loss(const fs::path& results, const cluster::Summary& summa
             bytes += file.id.size;
           }
         });
+    if (const auto flaw = find_flaw(run)) {
+      rest = fmt::format("the only sound copy of what its folder lacks ({}), which `collect` would mend", *flaw);
+    } else if (files == 0 && summary.status != "completed") {
+      rest += " or completes it";
+    }
   } catch (const std::runtime_error& error) {
     return fmt::format("its only sound records, since {}", error.what());
   }
-  const std::string spare = "the copies from which `collect` mends its folder";
-  return files == 0 && summary.status == "completed" ? spare
-         : files == 0
-             ? spare + " or completes it"
-             : fmt::format("{} of its guests, which only the hosts have; and {}", count_of_files(files, bytes), spare);
+  return files == 0
+             ? rest
+             : fmt::format("{} of its guests, which only the hosts have; and {}", count_of_files(files, bytes), rest);
 }
 
 bool is_confirmed() {
@@ -256,7 +275,15 @@ bool is_confirmed() {
 }
 
 void discard(const DiscardOptions& options) {
-  const std::map<fs::path, cluster::Summary> runs = runs_to_discard(options);
+  const auto [runs, of_others, in_doubt] = runs_to_discard(options);
+  for (const fs::path& results : of_others) {
+    fmt::print("{} is not one of the study's runs, and is left alone.\n", records::harmless(results.string()));
+  }
+  for (const auto& [results, why] : in_doubt) {
+    fmt::print(stderr, "simclock: {}\n",
+               records::harmless(fmt::format("{} may not be the study's, since {}; discard it by its own folder",
+                                             results.string(), why)));
+  }
   for (const auto& [results, summary] : runs) {
     refuse_links(results);
     if (fs::exists(results) && is_locked(results)) {
@@ -268,7 +295,7 @@ void discard(const DiscardOptions& options) {
   if (!options.yes && !is_confirmed()) {
     throw std::runtime_error("nothing was discarded; --yes answers the question in advance");
   }
-  bool is_all_gone = true;
+  bool is_all_gone = in_doubt.empty();
   for (const auto& [results, summary] : runs) {
     try {
       cluster::discard_run(results, summary, options.cluster_file);

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/folders.h"
+#include "cli/results_links.h"
 #include "cluster/coordinator/commands/warm_up.h"
 #include "cluster/coordinator/resuming/outline.h"
 #include "cluster/results/results_folder.h"
@@ -70,6 +71,7 @@ void deliver_state(cluster::Summary summary, const fs::path& results) {
   if (summary.holds_state && !summary.state_folder.empty()) {
     cluster::ResultsFolder folder(results);
     folder.lock_again();
+    refuse_links(summary.state_folder);
     cluster::link_warm_up(results, std::exchange(summary.state_folder, {}));
     folder.write(summary);
   }

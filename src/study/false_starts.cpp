@@ -7,6 +7,7 @@
 #include "cluster/coordinator/driving/site.h"
 #include "cluster/protocol/ledger.h"
 #include "cluster/results/results_folder.h"
+#include "cluster/results/set_aside.h"
 #include "study/study.h"
 
 namespace simclock::study {
@@ -49,10 +50,6 @@ bool may_hold_records(const fs::path& results) try {
   return true;
 }
 
-fs::path aside_of(const fs::path& results, size_t number) {
-  return fmt::format("{}.set-aside-{}", results.string(), number);
-}
-
 // An unfinished run would keep each of its agents from ever exiting with 0.
 void release_hosts(const fs::path& results) try {
   if (const auto summary = cluster::ResultsFolder(results).summary(); summary && !summary->cluster_file.empty()) {
@@ -68,9 +65,9 @@ void release_hosts(const fs::path& results) try {
 }  // namespace
 
 void release_set_aside(const fs::path& results) try {
-  for (size_t number = 1; fs::exists(aside_of(results, number)); ++number) {
+  for (size_t number = 1; fs::exists(cluster::aside_of(results, number)); ++number) {
     if (cluster::ResultsFolder(results).summary().value_or(cluster::Summary{}).ended) {
-      release_hosts(aside_of(results, number));
+      release_hosts(cluster::aside_of(results, number));
     }
   }
 } catch (const std::runtime_error&) {
@@ -85,7 +82,7 @@ void set_aside_for_room(const fs::path& results) {
 void set_aside(const fs::path& results) {
   fs::path aside;
   for (size_t number = 1; aside.empty() || fs::exists(fs::symlink_status(aside)); ++number) {
-    aside = aside_of(results, number);
+    aside = cluster::aside_of(results, number);
   }
   if (fs::exists(cluster_file_of(results))) {
     anchored::rename(cluster_file_of(results), cluster_file_of(aside));

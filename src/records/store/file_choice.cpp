@@ -34,9 +34,7 @@ bool is_asked_for(const std::vector<std::string>& patterns, const LeftFile& file
 // The paths of a deep tree would fill our memory.
 uint64_t key_of_folder(GuestId guest, std::string_view path) { return hash64(as_view(path), mix64(guest)); }
 
-}  // namespace
-
-bool matches_path(std::string_view pattern, std::string_view path) {
+bool matches_parts(std::string_view pattern, std::string_view path, bool also_as_written) {
   const std::vector<std::string> wanted = parts_of_path(pattern);
   const std::vector<std::string> names = parts_of_path(path);
   // After a mismatch, the last ** takes one more name.
@@ -44,7 +42,8 @@ bool matches_path(std::string_view pattern, std::string_view path) {
   for (size_t part = 0, name = 0; part < wanted.size();) {
     if (wanted[part] == "**") {
       fallback = {++part, name};
-    } else if (name < names.size() && fnmatch(wanted[part].c_str(), names[name].c_str(), 0) == 0) {
+    } else if (name < names.size() && ((also_as_written && wanted[part] == names[name]) ||
+                                       fnmatch(wanted[part].c_str(), names[name].c_str(), 0) == 0)) {
       ++part;
       ++name;
     } else if (fallback && ++fallback->second < names.size()) {
@@ -55,6 +54,59 @@ bool matches_path(std::string_view pattern, std::string_view path) {
   }
   return true;
 }
+
+// Releases up to 0.14.0 recorded equal contents once, with the first file that had them. If that one is not wanted, a
+// wanted one takes its place.
+class EarlierContents {
+ public:
+  // Returns whether the file must wait for `replay`.
+  bool puts_off(const LeftFile& file, bool is_wanted) {
+    if (S_ISREG(file.mode) && file.contents == LeftFile::Contents::kInRecords) {
+      holders_.try_emplace(file.id, Holder{{file.guest, file.path}}).first->second.is_given |= is_wanted;
+    }
+    const auto holder = holders_.find(file.id);
+    if (!is_wanted || file.contents != LeftFile::Contents::kAsEarlier || holder == holders_.end() ||
+        holder->second.is_given) {
+      return false;
+    }
+    waiting_[holder->second.place].push_back(file);
+    return true;
+  }
+
+  void replay(const FileChoice& choice, const OnLeftFile& on_file, const OnRecordedContents& on_contents) {
+    if (waiting_.empty()) {
+      return;
+    }
+    choice.replay(
+        [&](const LeftFile& holder, Chosen) {
+          if (auto heirs = waiting_.extract({holder.guest, holder.path})) {
+            heirs.mapped().front().contents = LeftFile::Contents::kInRecords;
+            std::ranges::for_each(heirs.mapped(), on_file);
+          }
+        },
+        [&](const LeftFile& holder, uint64_t offset, ByteView bytes) {
+          if (const auto heirs = waiting_.find({holder.guest, holder.path}); heirs != waiting_.end() && on_contents) {
+            on_contents(heirs->second.front(), offset, bytes);
+          }
+        });
+  }
+
+ private:
+  using Place = std::pair<GuestId, std::string>;
+  struct Holder {
+    Place place;
+    bool is_given = false;
+  };
+
+  std::map<ContentId, Holder> holders_;
+  std::map<Place, std::vector<LeftFile>> waiting_;  // By their holder.
+};
+
+}  // namespace
+
+bool matches_path(std::string_view pattern, std::string_view path) { return matches_parts(pattern, path, false); }
+
+bool names_path(std::string_view pattern, std::string_view path) { return matches_parts(pattern, path, true); }
 
 FileChoice::FileChoice(std::filesystem::path results, const RecordsManifest& manifest,
                        std::vector<scenario::Keep> keeps, uint64_t most_bytes)
@@ -113,16 +165,20 @@ void FileChoice::replay_some(const std::function<bool(const LeftFile&, Chosen)>&
       on_file({file.guest, file.path.substr(0, folders.back().first), folders.back().second});
     }
   };
+  EarlierContents earlier;
   replay(
       [&](const LeftFile& file, Chosen chosen) {
-        if (wants(file, chosen)) {
+        const bool is_wanted = wants(file, chosen);
+        const bool is_put_off = earlier.puts_off(file, is_wanted);
+        if (is_wanted) {
           give_folders_of(file);
-          on_file(file);
+          is_put_off ? void() : on_file(file);
         } else if (S_ISDIR(file.mode)) {
           withheld_modes[key_of_folder(file.guest, file.path)] = file.mode;
         }
       },
       on_contents);
+  earlier.replay(*this, on_file, on_contents);
 }
 
 void FileChoice::replay_copied(const OnLeftFile& on_file, const OnRecordedContents& on_contents) const {

@@ -17,6 +17,8 @@ enum class Chosen : uint8_t { kCopied, kLeftByDefault, kLeftByKeep };
 // Whether the pattern matches the path, or a folder that leads to it. Its parts are a shell's wildcards, or ** for any
 // number of folders.
 bool matches_path(std::string_view pattern, std::string_view path);
+// The same, but a part also matches the very name that it spells, since a name may have what looks like a wildcard.
+bool names_path(std::string_view pattern, std::string_view path);
 
 class FileChoice {
  public:

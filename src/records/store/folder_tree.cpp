@@ -6,6 +6,7 @@
 
 #include <array>
 #include <climits>
+#include <set>
 
 #include "base/anchored.h"
 #include "base/content_id.h"
@@ -55,6 +56,24 @@ bool is_like(const EntryAt& found, const EntryAt& model, const struct stat& want
 
 void move_entry(const EntryAt& from, const EntryAt& to) {
   check_call(renameat(from.folder, from.name.c_str(), to.folder, to.name.c_str()), "cannot put in place " + to.name);
+}
+
+bool is_folder(const EntryAt& place, int flags) {
+  struct stat found {};
+  return fstatat(place.folder, place.name.c_str(), &found, flags) == 0 && S_ISDIR(found.st_mode);
+}
+
+bool is_there_already(const EntryAt& place, const EntryAt& entry, const struct stat& status) {
+  return S_ISDIR(status.st_mode) ? is_folder(place, AT_SYMLINK_NOFOLLOW) : is_like(place, entry, status);
+}
+
+// Over a file or a link. A folder is made anew, and is empty.
+void put_in_place(const EntryAt& place, const EntryAt& entry, const struct stat& status) {
+  if (!S_ISDIR(status.st_mode)) {
+    return move_entry(entry, place);
+  }
+  unlinkat(place.folder, place.name.c_str(), 0);
+  check_call(mkdirat(place.folder, place.name.c_str(), status.st_mode & ACCESSPERMS), "cannot make " + place.name);
 }
 
 }  // namespace
@@ -151,18 +170,42 @@ void merge_tree(const fs::path& from, const fs::path& into) {
   FolderCursor cursor(into);
   walk_tree(from, [&](const std::string& path, const EntryAt& entry, const struct stat& status) {
     const EntryAt place = cursor.locate(path);
-    const auto found = place.status();
-    const bool holds_folder = found && S_ISDIR(found->st_mode);
-    if (S_ISDIR(status.st_mode) && !holds_folder) {
-      unlinkat(place.folder, place.name.c_str(), 0);
-      check_call(mkdirat(place.folder, place.name.c_str(), status.st_mode & ACCESSPERMS), "cannot make " + place.name);
-    } else if (!S_ISDIR(status.st_mode) && !is_like(place, entry, status)) {
-      if (holds_folder) {
+    if (!is_there_already(place, entry, status)) {
+      if (is_folder(place, AT_SYMLINK_NOFOLLOW)) {
         move_out_of_the_way(place);
       }
-      move_entry(entry, place);
+      put_in_place(place, entry, status);
     }
   });
+}
+
+std::vector<std::string> deliver_tree(const fs::path& from, const fs::path& into) {
+  std::set<std::string, std::less<>> blocked;
+  const auto is_blocked = [&](std::string_view path) {
+    for (; !blocked.empty() && !blocked.contains(path); path = path.substr(0, path.rfind('/'))) {
+      if (path.find('/') == std::string_view::npos) {
+        return false;
+      }
+    }
+    return !blocked.empty();
+  };
+  FolderCursor cursor(into);
+  walk_tree(from, [&](const std::string& path, const EntryAt& entry, const struct stat& status) {
+    if (is_blocked(path)) {
+      return;
+    }
+    if (const EntryAt place = cursor.locate(path); !is_there_already(place, entry, status)) {
+      is_folder(place, 0) ? void(blocked.insert(path)) : put_in_place(place, entry, status);
+    }
+  });
+  // Only now, so that one commit of the file system's journal serves them all.
+  walk_tree(from, [&](const std::string& path, const EntryAt&, const struct stat& status) {
+    if (S_ISDIR(status.st_mode) && !is_blocked(path)) {
+      check_call(fsync(cursor.locate(path).open(O_RDONLY | O_DIRECTORY).get()), "cannot sync " + path);
+    }
+  });
+  sync_path(into);
+  return {blocked.begin(), blocked.end()};
 }
 
 void for_each_of_many(size_t count, const std::function<void(size_t item)>& work) {

@@ -61,6 +61,10 @@ void move_out_of_the_way(const EntryAt& entry);
 // have put it there: a folder that is in a file's way becomes NAME~N.
 void merge_tree(const std::filesystem::path& from, const std::filesystem::path& into);
 
+// The same into a folder of the user's, which it then syncs. Each folder there stays where it is, and so does each link
+// that leads to one. Returns the paths at which they were in the way. Nothing below those is moved.
+std::vector<std::string> deliver_tree(const std::filesystem::path& from, const std::filesystem::path& into);
+
 // Flushes these files and folders to disk.
 void sync_all(const std::vector<std::filesystem::path>& paths);
 // The same for these folders with all that is in them. A file that goes meanwhile is passed over, unless it goes while

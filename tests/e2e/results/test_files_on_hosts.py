@@ -194,6 +194,89 @@ def test_any_one_host_s_copy_serves_and_damage_is_never_passed_on(simclock, tmp_
             assert all((out / f"db{i}/data").read_bytes() == random_data(f"db{i}", MIB) for i in range(3))
 
 
+def blank(file, offset, length):
+    with file.open("r+b") as opened:
+        opened.seek(offset)
+        opened.write(bytes(length))
+
+
+@pytest.mark.parametrize("loses_table", [False, True])
+def test_one_sound_copy_of_each_block_is_enough(simclock, tmp_path, loses_table):
+    run = simclock.run(random_writers(2 * MIB, keep="none"), hosts=2)
+    (first,), (second,) = (live_glob(run.dir, f"agents/host{host}/runs/*/files/*/pack-*") for host in [0, 1])
+    blank(first, MIB // 8, MIB // 8)
+    blank(second, MIB // 2, MIB // 8)
+    if loses_table:
+        os.truncate(second, MIB)
+    simclock("files", run.dir, "db0", out="out")
+    assert (tmp_path / "out/data").read_bytes() == random_data("db0", 2 * MIB)
+    blank(first, MIB // 2, MIB // 8)
+    assert "no host has a sound copy" in simclock("files", run.dir, "db0", out="none", status=1).stderr
+
+
+def test_a_run_from_one_host_s_state_has_two_copies_that_are_apart(simclock, tmp_path):
+    scenario = random_writers(2 * MIB, keep="none")
+    scenario["guests"]["db"]["run"][0]["command"][-1] += "; import time; time.sleep(5)"
+    simclock.run(scenario, until="3s", save="state")
+    run = simclock.run(scenario, hosts=2, **{"from": "state"})
+    assert "goes on from" in run.said and run.summary["copies"] == 2
+    for file in live_glob(run.dir, "agents/host1/runs/*/**/*"):
+        if file.is_file():
+            spoil(file)
+    simclock("files", run.dir, "db0", out="out")
+    assert (tmp_path / "out/data").read_bytes() == random_data("db0", 2 * MIB)
+    shutil.rmtree(run.dir / "records")
+    simclock("collect", run.dir)
+    run.verify()
+
+
+def test_a_host_that_cannot_read_its_files_is_not_said_to_have_lost_them(simclock):
+    run = simclock.run(random_writers(MIB, keep="none"))
+    (folder,) = live_glob(run.dir, "agents/host0/runs/*/files")
+    folder.rename(folder.with_name("away"))
+    folder.symlink_to("files")
+    said = simclock("files", run.dir, out="out", status=1).stderr
+    assert "host0 could not read its files" in said and "no host has" not in said
+
+
+def leaving(script):
+    return {"duration": "5s", "guests": {"db": {"keep": "none", "run": [{"command": ["sh", "-c", script]}]}}}
+
+
+def test_a_fetch_displaces_no_folder_of_the_user_s(simclock, tmp_path):
+    run = simclock.run(leaving("ln -s .. src; echo a >doc; mkdir data both; echo b >data/b; echo c >both/c; echo d >d"))
+    out = tmp_path / "out"
+    for folder in [out / "src", out / "doc", out / "both", tmp_path / "large"]:
+        folder.mkdir(parents=True)
+        (folder / "own").write_text("own")
+    (out / "data").symlink_to(tmp_path / "large")
+    (out / "d").write_text("old")
+    said = simclock("files", run.dir, "db", out="out", status=1).stderr
+    assert [line.split()[1] for line in said.splitlines()] == ["out/data", "out/doc", "out/src"]
+    assert sorted(os.listdir(out)) == ["both", "d", "data", "doc", "src"]
+    assert all(os.listdir(out / name) == ["own"] for name in ["src", "doc", "data"])
+    assert names_in(out / "both") == ["c", "own"] and (out / "d").read_text() == "d\n"
+
+
+def test_a_fetch_goes_through_a_link_that_the_user_names_and_syncs_the_names_that_it_gives(simclock, tmp_path):
+    run = simclock.run(leaving("mkdir -p a/b; echo c >a/b/c"))
+    (tmp_path / "large").mkdir()
+    (tmp_path / "link").symlink_to("large")
+    calls = tmp_path / "calls"
+    tracer = ["strace", "-fy", "-e", "trace=fsync,fdatasync,renameat,renameat2", "-o", calls]
+    assert simclock.spawn(["files", run.dir, "db", "--out", "link"], tracer).wait() == 0
+    assert (tmp_path / "large/a/b/c").read_text() == "c\n"
+    afterwards = calls.read_text().split("renameat")[-1].split("\n", 1)[1]
+    assert all(f"/large{folder}>" in afterwards for folder in ["", "/a", "/a/b"])
+
+
+def test_a_path_may_be_a_folder_whose_name_looks_like_a_wildcard(simclock):
+    run = simclock.run(leaving("mkdir 's[0]' s1; touch 's[0]/a.sst' 's[0]/b' s1/c"))
+    assert set(listed(simclock, run, "db", "s[0]")) == {"s[0]/a.sst", "s[0]/b"}
+    assert set(listed(simclock, run, "db", "s[0]/*.sst")) == {"s[0]/a.sst"}
+    assert set(listed(simclock, run, "db", "s[1]")) == {"s1/c"}
+
+
 def test_parity_mends_the_last_copy(simclock, tmp_path):
     run = simclock.run(random_writers(MIB, keep="none"), hosts=2)
     shutil.rmtree(run.dir / "agents/host0")
@@ -249,6 +332,29 @@ def test_resume_in_a_new_folder_makes_the_copies_of_a_host_that_has_gone_since_t
         rig.command("files", run.dir, run.dir, out=out).wait()
         assert all((out / f"db{i}/data").read_bytes() == random_data(f"db{i}", MIB) for i in range(4))
         rig.start_agent(lost)
+
+
+def test_commands_follow_the_ledger_to_the_hosts_that_a_later_resume_has_brought(make_rig, simclock):
+    rig = make_rig(4)
+    newer, rig.file = rig.cluster_file([1, 2, 3]), rig.cluster_file([0, 1, 2])
+    run = rig.start(random_writers(MIB, 3, keep="none")).wait()
+    rig.kill_agent(0)
+    rig.resume(simclock.fresh_path("again"), run=run.summary["run"], cluster=newer).wait()
+    for lost in [1, 2]:
+        rig.kill_agent(lost)
+        out = simclock.fresh_path("out")
+        rig.command("files", run.dir, run.dir, out=out).wait()
+        assert all((out / f"db{i}/data").read_bytes() == random_data(f"db{i}", MIB) for i in range(3))
+        rig.command("collect", run.dir, run.dir, cluster=None).wait()
+        rig.start_agent(lost)
+    rig.kill_agent(3)
+    rig.start_agent(0)
+    # The second try finds no ledger that names it.
+    for _ in range(2):
+        assert rig.address(3) in rig.command("discard", run.dir, run.dir, yes=True).wait(1).said
+    rig.start_agent(3)
+    rig.command("discard", run.dir, run.dir, yes=True).wait()
+    assert not any(live_glob(rig.data(host), "runs/*") for host in rig.hosts)
 
 
 def test_collect_counts_the_copies_of_files_and_mends_the_folder_from_them(simclock, tmp_path):

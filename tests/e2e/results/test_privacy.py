@@ -42,6 +42,17 @@ def test_nothing_that_a_guest_had_is_open_to_others(simclock, seeds):
     assert leaks(out) == [] and results / "summary.json" in files_open_to_others(out)
 
 
+def test_nor_is_a_state_that_was_saved_apart_and_no_guest_is_sent_it(simclock):
+    scenario = {"duration": "3s", "guests": {"a": {"run": f"sh -c 'echo {SECRET} > token; sleep 2'"}}}
+    simclock.run(scenario, until="1s", save="state", hosts=2)
+    state = simclock.folder / "state"
+    assert list(state.glob("agents/host1/runs/*/checkpoints/*/*"))
+    assert [file for file in files_open_to_others(state) if file.name != "summary.json"] == []
+    spy = {"files": ["state"], "run": "sh -c 'find state -type f; true'"}
+    seen = simclock.run({"duration": "3s", "guests": {"spy": spy}}).stdout("spy")
+    assert "summary.json" in seen and "/runs/" not in seen
+
+
 def test_nor_is_shadows_layout(simclock):
     run = simclock.run(SHADOW.replace("hello", SECRET))
     assert SECRET in (run.dir / "hosts/server/echo.1000.stdout").read_text() and leaks(run.dir) == []

@@ -8,7 +8,9 @@
 
 #include "records/analysis/audit/audit.h"
 #include "records/analysis/recount.h"
+#include "records/store/file_choice.h"
 #include "records/store/folder_tree.h"
+#include "records/store/run_description.h"
 #include "unit/records/story.h"
 
 namespace simclock::records {
@@ -51,6 +53,49 @@ TEST(GuestsFiles, MayLieDeeperThanAPathCanName) {
   EXPECT_TRUE(passes_audit(folder));
   remove_tree(folder.path / "guests/g3/files/deep");
   EXPECT_FALSE(passes_audit(folder));
+}
+
+TEST(GuestsFiles, OfEarlierReleasesCanBeHadWithoutTheFirstThatHasTheirContents) {
+  const std::string table = std::string(9000, 't') + "end";
+  Story story = make_story("", 10);
+  story.files = {{0, "table", S_IFREG | 0644, table},
+                 {1, "data", S_IFDIR | 0755, ""},
+                 {1, "data/table", S_IFREG | 0644, table, true},
+                 {1, "own", S_IFREG | 0644, "own"},
+                 {1, "twin", S_IFREG | 0600, table, true}};
+  const ResultsFolder folder(story);
+  const SavedRun run(folder.path);
+  const ScratchFolder out;
+  FileUnpacker unpacker([&](GuestId) { return out.path; }, {});
+  FileChoice(run.folder, run.manifest, keeps_of(run.scenario))
+      .replay_some([](const LeftFile& file, Chosen) { return file.guest == 1; },
+                   std::bind_front(&FileUnpacker::add, &unpacker),
+                   [&](const LeftFile& file, uint64_t offset, ByteView bytes) {
+                     file.guest == 1 ? unpacker.add_contents(file, offset, bytes) : void();
+                   });
+  EXPECT_TRUE(unpacker.finish().empty());
+  EXPECT_EQ(out.read("data/table"), table);
+  EXPECT_EQ(out.read("twin"), table);
+  EXPECT_EQ(out.read("own"), "own");
+  EXPECT_FALSE(fs::exists(out.path / "table"));
+}
+
+TEST(GuestsNames, ThatArePathsAreDamage) {
+  const Story story = make_story("", 10);
+  const ResultsFolder folder(story);
+  const auto read_with = [&](const std::string& name, const std::vector<std::string>& patterns) {
+    scenario::Scenario forged = story.scenario;
+    forged.guests[1].name = name;
+    RecordsManifest manifest = read_manifest(folder.path);
+    describe_run(folder.path, forged, manifest);
+    write_manifest(folder.path, manifest, replace_file);
+    return SavedRun(folder.path, patterns).name_of(1);
+  };
+  EXPECT_EQ(read_with("a..b", {}), "a..b");
+  for (const std::string name : {"/home/user/.ssh", "../up", "a/b", "..", ".", ""}) {
+    EXPECT_THROW(read_with(name, {}), DamagedRecords) << name;
+    EXPECT_THROW(read_with(name, {"g0"}), DamagedRecords) << name;
+  }
 }
 
 TEST(GuestsFiles, GetOtherNamesWhereTheirOwnCannotBeHad) {

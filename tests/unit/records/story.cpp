@@ -9,6 +9,7 @@
 #include <map>
 
 #include "base/checksum.h"
+#include "base/content_id.h"
 #include "records/analysis/event_account.h"
 #include "records/analysis/exports.h"
 #include "scenario/load.h"
@@ -79,6 +80,14 @@ void export_files(const Story& story, const std::vector<GuestId>& guests, Record
       // As releases up to 0.14.0 recorded them.
       const uint32_t local = found - guests.begin();
       recorder.file_step({local, FileStep::Kind::kBegin, file.mode, as_view(file.path)});
+      if (file.is_as_earlier) {
+        ContentSummer summer;
+        summer.add(0, as_view(file.contents));
+        const ContentId id = summer.finish(file.contents.size());
+        const FileReference reference{id.low, id.high};
+        recorder.file_step({local, FileStep::Kind::kAsEarlier, id.size, bytes_of(reference)});
+        continue;
+      }
       recorder.file_step({local, FileStep::Kind::kContents, 0, as_view(file.contents)});
       recorder.file_step({local, FileStep::Kind::kEnd, file.contents.size()});
     }

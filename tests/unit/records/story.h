@@ -43,6 +43,7 @@ struct StoryFile {
   std::string path;
   uint32_t mode = 0;
   std::string contents;
+  bool is_as_earlier = false;  // It only refers to a file with the same contents.
 };
 
 // Four guests, g0 to g3. The even ones are on one router and the odd ones on another, 30 ms away.

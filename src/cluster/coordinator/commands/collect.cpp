@@ -261,7 +261,9 @@ Summary collect_run(const Invocation& invocation, const std::string& run) {
 Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary summary,
                    const std::optional<FolderLogs::Mark>& followed) {
   Site site = site_of(folder, invocation, summary);
-  std::vector<Contact> contacts = site.survey_run();
+  // A user who names a file may mean to do without the hosts that it leaves out.
+  std::vector<Contact> contacts =
+      site.survey_run(invocation.cluster_file.empty() ? Site::Reach::kMembers : Site::Reach::kAddedHosts);
   const bool is_last_ledger_lost = lack_last_ledger(site.address_book(), contacts);
   const Setup setup = fetch_known_setup(folder, invocation, site, contacts, summary);
   // A file that lacks some hosts is a worse place to start calling than the one that the folder names.

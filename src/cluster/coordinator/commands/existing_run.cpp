@@ -11,6 +11,7 @@
 #include "cluster/coordinator/resuming/history_choice.h"
 #include "cluster/results/archive_id.h"
 #include "cluster/results/kept_setup.h"
+#include "cluster/results/set_aside.h"
 #include "cluster/store/disk.h"
 #include "records/analysis/shadow_layout.h"
 #include "records/store/folder_tree.h"
@@ -96,12 +97,16 @@ std::string cluster_file_for(const Invocation& invocation, const Summary& summar
   if (!invocation.cluster_file.empty()) {
     return fs::absolute(invocation.cluster_file);
   }
-  // A study's run has a file of its own beside it, which moves with the study.
-  const fs::path beside = without_dots(fs::absolute(invocation.results)) += ".cluster.yaml";
+  // A study's run has a file of its own beside it, which moves with the run. Another's may then be at the old path.
+  const fs::path results = without_dots(fs::absolute(invocation.results));
+  const fs::path beside = results.string() + ".cluster.yaml";
   std::error_code ignored;
-  const bool has_moved = fs::path(summary.cluster_file).filename() == beside.filename() &&
-                         !fs::exists(summary.cluster_file, ignored) && fs::exists(beside, ignored);
-  return has_moved ? beside.string() : summary.cluster_file;
+  const bool is_own =
+      fs::path(summary.cluster_file).filename() ==
+          before_it_was_set_aside(results).filename().concat(".cluster.yaml") &&
+      fs::exists(beside, ignored) &&
+      (fs::exists(results.parent_path() / "study.json", ignored) || !fs::exists(summary.cluster_file, ignored));
+  return is_own ? beside.string() : summary.cluster_file;
 }
 
 void remember_file_of_reader(Summary& summary, const Invocation& invocation, const Site& site) {

@@ -17,17 +17,66 @@ namespace {
 
 namespace fs = std::filesystem;
 
-void require_at_rest(const Site& site, const std::vector<Contact>& contacts) {
+// A host that missed the run's end, and then its discarding, still has a ledger that leaves the run to the hosts.
+bool may_go_on_by_itself(const Ledger& ledger, const std::vector<Contact>& contacts) {
+  if (!ledger.custody.is_with_hosts() || ledger.outcome) {
+    return false;
+  }
+  const Hosts voters = hosts_of(ledger.electorates.back());
+  const size_t emptied = std::ranges::count_if(voters, [&](HostId host) {
+    return host < contacts.size() && contacts[host].channel && contacts[host].facts.inventory.empty();
+  });
+  return 2 * emptied < voters.size();
+}
+
+void require_at_rest(const Site& site, const std::vector<Contact>& contacts, const Summary& summary) {
   const bool is_at_work = std::ranges::any_of(contacts, [](const Contact& each) { return each.facts.is_at_work; });
-  if (is_at_work || (site.ledger().custody.is_with_hosts() && !site.ledger().outcome)) {
+  if (is_at_work || (!summary.ended && may_go_on_by_itself(site.ledger(), contacts))) {
     throw InputError(fmt::format("run {} is going on; interrupt it first, with `simclock stop` if it is detached",
                                  site.address_book().run));
   }
 }
 
-// Returns a line for each host that may still have some of the run.
-std::string discard_on_hosts(const Site& site, std::vector<Contact> contacts) {
+// The next try will find no ledger that names them.
+void remember_hosts(const ResultsFolder& folder, const Site& site) {
+  std::vector<HostEntry> entries;
+  try {
+    entries = folder.hosts();
+  } catch (const InputError&) {
+    // A damaged hosts.json is written anew.
+  }
+  const size_t known = entries.size();
   const AddressBook& hosts = site.address_book();
+  for (HostId host = 0; host < hosts.addresses.size(); ++host) {
+    const HostAddress address = hosts.address_of(host);
+    const auto is_it = [&](const HostEntry& entry) { return entry.added && entry.address == address.text(); };
+    if (!address.host.empty() && std::ranges::count(site.file().hosts, address) == 0 &&
+        std::ranges::none_of(entries, is_it)) {
+      entries.push_back({.name = host_name(host), .address = address.text(), .state = "lost", .added = true});
+    }
+  }
+  if (entries.size() > known) {
+    folder.write(entries);
+  }
+}
+
+// `more` is added to the reason why a file cannot be had.
+records::FileSupply explaining_losses(records::FileSupply supply, const std::string& more) {
+  supply.copy = [copy = std::move(supply.copy), more](const records::WantedFile& wanted, const FileDescriptor& into) {
+    try {
+      copy(wanted, into);
+    } catch (const std::system_error&) {
+      throw;
+    } catch (const std::runtime_error& loss) {
+      throw std::runtime_error(loss.what() + more);
+    }
+  };
+  return supply;
+}
+
+}  // namespace
+
+std::string discard_on_hosts(const AddressBook& hosts, std::vector<Contact>& contacts) {
   in_parallel(contacts.size(), contacts.size(), [&](size_t host, size_t) {
     Contact& contact = contacts[host];
     if (!contact.channel && !contact.facts.failure) {
@@ -49,33 +98,22 @@ std::string discard_on_hosts(const Site& site, std::vector<Contact> contacts) {
   return problems;
 }
 
-}  // namespace
-
 records::FileSupply fetch_from_hosts_of(const fs::path& results, const Summary& summary, const fs::path& cluster_file) {
   const std::string file = cluster_file_for({.results = results, .cluster_file = cluster_file}, summary);
+  // The hosts are asked all the same, since their data may have been restored.
+  const std::string cause = summary.discarded ? ", since `simclock discard` has removed the run's files" : "";
   if (file.empty()) {
     Hosts hosts;
     for (HostId host = 0; host < summary.hosts; ++host) {
       hosts.insert(host);
     }
-    return fetch_from({Key(""), summary.run, {}, {}, true}, results, hosts, nullptr);
+    return explaining_losses(fetch_from({Key(""), summary.run, {}, {}, true}, results, hosts, nullptr), cause);
   }
   Site site(file, results, 0, summary.run);
   const std::vector<Contact> contacts = site.survey_run();
-  records::FileSupply supply = fetch_from(site.address_book(), results, answering_hosts(contacts), nullptr);
-  supply.copy = [copy = std::move(supply.copy), absent = list_problems(site.address_book(), contacts)](
-                    const records::WantedFile& wanted, const FileDescriptor& into) {
-    try {
-      copy(wanted, into);
-    } catch (const std::system_error&) {
-      throw;
-    } catch (const std::runtime_error& loss) {
-      throw std::runtime_error(absent.empty()
-                                   ? loss.what()
-                                   : fmt::format("{}, unless one that could not be used:\n{}", loss.what(), absent));
-    }
-  };
-  return supply;
+  const std::string absent = list_problems(site.address_book(), contacts);
+  return explaining_losses(fetch_from(site.address_book(), results, answering_hosts(contacts), nullptr),
+                           cause + (absent.empty() ? "" : ", unless one that could not be used:\n" + absent));
 }
 
 void discard_run(const fs::path& results, Summary summary, const fs::path& cluster_file) {
@@ -107,15 +145,18 @@ void discard_run(const fs::path& results, Summary summary, const fs::path& clust
     return note_it();
   }
   Site site(file, results, 0, summary.run);
-  std::vector<Contact> contacts = site.survey_run();
-  require_at_rest(site, contacts);
+  std::vector<Contact> contacts = site.survey_run(Site::Reach::kMembersAndDrained);
+  require_at_rest(site, contacts, summary);
   const auto has_some = [](const Contact& each) { return !each.facts.inventory.empty() || each.facts.failure; };
   if (std::ranges::any_of(contacts, has_some)) {
     note_it();
   } else if (!summary.discarded && answering_hosts(contacts).size() == contacts.size()) {
     throw InputError(fmt::format("no host in {} has anything of run {}", file, summary.run));
   }
-  if (const std::string problems = discard_on_hosts(site, std::move(contacts)); !problems.empty()) {
+  if (has_folder && !list_problems(site.address_book(), contacts).empty()) {
+    remember_hosts(folder, site);
+  }
+  if (const std::string problems = discard_on_hosts(site.address_book(), contacts); !problems.empty()) {
     throw std::runtime_error(fmt::format(
         "run {} is gone from the hosts that answer. Discard it again once these do, with --cluster if one was added:{}",
         summary.run, problems));

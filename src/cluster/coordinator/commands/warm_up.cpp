@@ -9,8 +9,11 @@
 #include "base/hash.h"
 #include "base/serialize.h"
 #include "cluster/agent/agent.h"
+#include "cluster/agent/data_folder.h"
 #include "cluster/agent/file_answer.h"
 #include "cluster/agent/loans.h"
+#include "cluster/coordinator/commands/existing_run.h"
+#include "cluster/coordinator/commands/leftovers.h"
 #include "cluster/coordinator/driving/site.h"
 #include "cluster/coordinator/gathering/record_gatherer.h"
 #include "cluster/coordinator/resuming/changed_files.h"
@@ -258,9 +261,17 @@ class SavedState {
     for (const auto& [host, loan] : loans) {
       take_loan(loan, site_->address_book(), folders[host]);
     }
-    for (HostId host = 0; !site_ && host < std::max<size_t>(summary_.hosts, std::min<size_t>(folders.size(), 2));
-         ++host) {
-      FileStore(folders[host % folders.size()]).adopt(folder_of(host % summary_.hosts));
+    for (HostId host = 0; !site_ && host < summary_.hosts; ++host) {
+      FileStore(folders[host % folders.size()]).adopt(folder_of(host));
+    }
+    // Second names for the first host's files would be damaged together with them.
+    if (!site_ && summary_.hosts == 1 && folders.size() > 1) {
+      FileStore second(folders[1]);
+      for (const StoredFile& file : history_.files()) {
+        second.fetch(file, [&](uint64_t offset, const auto& on_chunk) {
+          return read_mended(folder_of(0), file.name, offset, file.length - offset, on_chunk);
+        });
+      }
     }
     for (const StoredFile& file : history_.files()) {
       const auto has_it = [&](const fs::path& folder) {
@@ -317,6 +328,7 @@ void link_warm_up(const fs::path& state, const fs::path& folder) {
   for (HostId host = 0; summary.cluster_file.empty() && host < summary.hosts; ++host) {
     const fs::path from = host_folder(state, host, summary.run);
     const fs::path to = host_folder(copy.path(), host, summary.run);
+    claim_data_folder(fs::absolute(LocalAgents::data_folder(copy.path(), host)), FolderUse::kInResults);
     anchored::create_directories(to);
     FileStore(to).adopt(from);
     for (const fs::directory_entry& entry : fs::directory_iterator(from)) {
@@ -331,8 +343,10 @@ void link_warm_up(const fs::path& state, const fs::path& folder) {
 
 void release_warm_up(const fs::path& state) try {
   if (const auto summary = ResultsFolder(state).summary(); summary && !summary->cluster_file.empty()) {
-    Site site(summary->cluster_file, state, 0, summary->run);
-    release_checkpoints(site.address_book(), site.survey_run());
+    Site site(cluster_file_for({.results = state}, *summary), state, 0, summary->run);
+    std::vector<Contact> contacts = site.survey_run();
+    release_checkpoints(site.address_book(), contacts);
+    discard_on_hosts(site.address_book(), contacts);
   }
 } catch (const std::runtime_error&) {
   return;  // It only takes room.

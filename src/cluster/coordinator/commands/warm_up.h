@@ -24,7 +24,7 @@ std::optional<WarmStart> adopt_warm_up(const Invocation& invocation, const std::
 // Gives another folder its own names for the state. That must be empty or absent.
 void link_warm_up(const std::filesystem::path& state, const std::filesystem::path& folder);
 
-// Tells a cluster's hosts, if it is on one, that they may remove its checkpoint.
+// Removes it from a cluster's hosts, if it is on one. The runs that went on from it have their own names for its files.
 void release_warm_up(const std::filesystem::path& state);
 
 }  // namespace simclock::cluster

@@ -276,12 +276,15 @@ void Site::settle_racks(const std::vector<Contact>& contacts, Lineup lineup) {
 }
 
 void Site::search(Reach reach, const std::function<std::map<HostId, Vote>(const AddressBook&)>& ask) {
+  const bool calls_drained = reach == Reach::kMembersAndDrained;
+  const bool calls_only_added = reach == Reach::kNone || reach == Reach::kAddedHosts;
   std::vector<HostAddress> more;
   try {
     // Every host of the cluster file may have gone since.
     const bool is_first = !results_.empty() && !local_ && ledger_.electorates.empty();
     for (const HostEntry& entry : is_first ? ResultsFolder(results_).hosts() : std::vector<HostEntry>{}) {
-      if ((entry.added || reach == Reach::kAllHosts) && entry.state != "drained" && !entry.address.empty()) {
+      if ((entry.added || reach == Reach::kAllHosts) && (entry.state != "drained" || calls_drained) &&
+          !entry.address.empty()) {
         more.push_back(scenario::parse_host_address(entry.address));
       }
     }
@@ -304,7 +307,7 @@ void Site::search(Reach reach, const std::function<std::map<HostId, Vote>(const 
         return each.second.disk == host.disk &&
                (reach == Reach::kNone || each.second.ledger().version.epoch == ledger_.version.epoch);
       });
-      if (!local_ && !is_found && !host.is_barred() && (host.was_added || reach == Reach::kAllHosts)) {
+      if (!local_ && !is_found && (!host.is_barred() || calls_drained) && (host.was_added || !calls_only_added)) {
         more.push_back(host.address);
       }
     }
@@ -372,9 +375,9 @@ std::vector<Contact> Site::arrange(std::vector<Contact> contacts, const std::vec
   return by_number;
 }
 
-std::vector<Contact> Site::survey_run() {
+std::vector<Contact> Site::survey_run(Reach reach) {
   const size_t given = address_book_.addresses.size();
-  std::vector<Contact> contacts = survey_all(Reach::kAddedHosts);
+  std::vector<Contact> contacts = survey_all(reach);
   if (local_) {
     return contacts;
   }
@@ -382,7 +385,8 @@ std::vector<Contact> Site::survey_run() {
   const Hosts answering = answering_hosts(contacts);
   return arrange(std::move(contacts), known, [&](size_t position) {
     const std::optional<HostId> number = known[position];
-    return answering.contains(position) || (number ? !ledger_.charter.hosts[*number].is_drained() : position < given);
+    return reach == Reach::kMembersAndDrained || answering.contains(position) ||
+           (number ? !ledger_.charter.hosts[*number].is_drained() : position < given);
   });
 }
 

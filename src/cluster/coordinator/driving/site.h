@@ -38,7 +38,9 @@ class Site {
   enum class Reach : uint8_t {
     kNone,
     kAddedHosts,
-    kAllHosts,
+    kMembers,            // Also those that the cluster file of a later `resume` has brought.
+    kMembersAndDrained,  // A drained host keeps what it had.
+    kAllHosts,           // The members, wherever they have been seen.
   };
   // Who a coordinator's hosts are.
   enum class Lineup : uint8_t {
@@ -88,7 +90,7 @@ class Site {
   // Both search. Hosts keep their numbers whatever their addresses and their order in the cluster file now, so these
   // may reorder the address book, and leave gaps in it. The first is for reading, and has all that answer, even drained
   // ones.
-  std::vector<Contact> survey_run();
+  std::vector<Contact> survey_run(Reach reach = Reach::kMembers);
   // Throws InputError if a file that the user has named disagrees with an agent or the run about a rack.
   std::vector<Contact> survey_to_resume(Lineup lineup);
   // As the surveyed cluster file gives them. A host that it leaves out keeps the one that it began with.

@@ -59,9 +59,13 @@ class FileFetcher {
             fmt::format("the guests' files are saved, but `simclock resume` has yet to fetch them from {}",
                         host_names(silent)));
       }
-      throw std::runtime_error(
-          silent.empty() ? "no host has a sound copy"
-                         : fmt::format("no host that answers has a sound copy, and {} did not", host_names(silent)));
+      // Only if every host could be asked is the file known to be lost.
+      std::string unknown = silent.empty() ? "" : fmt::format(", and {} did not", host_names(silent));
+      for (const auto& [host, error] : folders_.read_errors()) {
+        unknown += fmt::format(", and {} could not read its files ({})", host_name(host), error);
+      }
+      throw std::runtime_error(unknown.empty() ? "no host has a sound copy"
+                                               : "no host that answers has a sound copy" + unknown);
     }
   }
 
@@ -77,7 +81,8 @@ class FileFetcher {
     HostFolders::Reader reader;
     // Not cleared, since a small file touches little of it.
     std::unique_ptr<Room> room = std::make_unique_for_overwrite<Room>();
-    std::map<const Copy*, blocks::PackFile> packs;
+    std::map<const Copy*, blocks::PackFile> packs;  // By the copy that gave the table.
+    const Copy* source = nullptr;                   // That they read from.
   };
   class Session {
    public:
@@ -113,24 +118,45 @@ class FileFetcher {
     // Returns the blocks' sums, or nothing if no copy is sound.
     std::span<const blocks::Listed> read_blocks(const std::vector<Copy>& copies, uint32_t first,
                                                 MutableByteView bytes) {
-      std::map<const Copy*, blocks::PackFile>& packs = tools_.front().packs;
-      if (packs.size() > kMostOpenPacks) {
-        packs.clear();
+      if (tools_.front().packs.size() > kMostOpenPacks) {
+        tools_.front().packs.clear();
       }
-      std::span<const blocks::Listed> listed;
-      use_any(copies, [&](const Copy& copy, const engine::ReadRange& read) {
-        if (!packs.contains(&copy)) {
-          packs.try_emplace(&copy, copy.name, copy.length, [read](uint64_t offset, MutableByteView part) {
-            records::require(read(offset, part), "a pack is cut short");
-          });
+      const blocks::PackFile* pack = nullptr;
+      const auto read_at_once = [&](const Copy& copy, const auto&) {
+        pack = &table_of(copy);
+        read_by(*pack, copy, first, bytes);
+      };
+      // Each copy may be damaged in other blocks, or in its table.
+      const auto read_one_by_one = [&](const Copy& with_table, const auto&) {
+        pack = &table_of(with_table);
+        for (uint32_t block = 0; block < bytes.size() / kSummedBytes; ++block) {
+          const auto read_block = [&](const Copy& copy, const auto&) {
+            read_by(*pack, copy, first + block, bytes.subspan(block * kSummedBytes, kSummedBytes));
+          };
+          records::require(use_any(copies, read_block), "a block has no sound copy");
         }
-        packs.at(&copy).read(first, bytes);
-        listed = std::span(packs.at(&copy).table()).subspan(first, bytes.size() / kSummedBytes);
-      });
-      return listed;
+      };
+      if (!use_any(copies, read_at_once) && !use_any(copies, read_one_by_one)) {
+        return {};
+      }
+      return std::span(pack->table()).subspan(first, bytes.size() / kSummedBytes);
     }
 
    private:
+    const blocks::PackFile& table_of(const Copy& copy) {
+      Tools& tools = tools_.front();
+      tools.source = &copy;
+      const auto read = [&tools](uint64_t offset, MutableByteView part) {
+        records::require(tools.reader.read(*tools.source, offset, part), "a pack is cut short");
+      };
+      return tools.packs.try_emplace(&copy, copy.name, copy.length, read).first->second;
+    }
+
+    void read_by(const blocks::PackFile& table, const Copy& source, uint32_t first, MutableByteView bytes) {
+      tools_.front().source = &source;
+      table.read(first, bytes);
+    }
+
     FileFetcher& fetcher_;
     std::list<Tools> tools_;
   };

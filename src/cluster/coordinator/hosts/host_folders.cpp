@@ -38,11 +38,22 @@ bool HostFolders::try_host(HostId host, const std::function<void()>& call) const
       return true;
     } catch (const NetworkError&) {
       ++failures;
-    } catch (const std::system_error&) {
-      return false;  // A local host's disk.
+    } catch (const std::system_error& error) {
+      note_error(host, error.what());  // A local host's disk.
+      return false;
     }
   }
   return false;
+}
+
+void HostFolders::note_error(HostId host, const std::string& error) const {
+  const std::scoped_lock lock(mutex_);
+  read_errors_.try_emplace(host, error);
+}
+
+std::map<HostId, std::string> HostFolders::read_errors() const {
+  const std::scoped_lock lock(mutex_);
+  return read_errors_;
 }
 
 Hosts HostFolders::out_of_reach() const {
@@ -63,10 +74,13 @@ std::multimap<std::string, HostFolders::Copy> HostFolders::list() const {
   in_parallel(answers.size(), address_book_.is_local ? 1 : answers.size(), [&](size_t item, size_t) {
     const HostId host = answers[item].first;
     try_host(host, [&] {
-      answers[item].second =
-          address_book_.is_local
-              ? FileStore(local_folder(host)).final_files()
-              : hear<FolderAnswer>(*address_book_.call(host, FolderCall{}, {}), {address_book_.host_timeout}).files;
+      FolderAnswer answer = address_book_.is_local ? FolderAnswer{FileStore(local_folder(host)).final_files()}
+                                                   : hear<FolderAnswer>(*address_book_.call(host, FolderCall{}, {}),
+                                                                        {address_book_.host_timeout});
+      if (answer.refusal) {
+        note_error(host, *answer.refusal);
+      }
+      answers[item].second = std::move(answer.files);
     });
   });
   std::multimap<std::string, Copy> copies;

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <list>
 #include <map>
+#include <mutex>
 
 #include "cluster/transport/address_book.h"
 
@@ -55,15 +56,20 @@ class HostFolders {
   [[nodiscard]] std::vector<Copy> copies_everywhere(const std::string& name, uint64_t length) const;
   // Those that have been given up.
   [[nodiscard]] Hosts out_of_reach() const;
+  // The first that each host has met, if it may have more than it gave.
+  [[nodiscard]] std::map<HostId, std::string> read_errors() const;
 
  private:
   [[nodiscard]] std::filesystem::path local_folder(HostId host) const;
   // Returns whether it got through. A host is given up after two failures in a row, or each file would wait for it.
   bool try_host(HostId host, const std::function<void()>& call) const;
+  void note_error(HostId host, const std::string& error) const;
 
   AddressBook address_book_;
   std::filesystem::path results_;
   mutable std::map<HostId, std::atomic<int>> failures_;
+  mutable std::mutex mutex_;
+  mutable std::map<HostId, std::string> read_errors_;
 };
 
 }  // namespace simclock::cluster

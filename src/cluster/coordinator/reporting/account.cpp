@@ -115,6 +115,7 @@ void describe_copies(Summary& summary, const Ledger& ledger, const std::optional
   // Only a count shows that a copy is back, or that a witness has one.
   const uint32_t counted = count ? count->hosts : summary.copies > 0 ? summary.copies : ledger.members().size();
   summary.copies = lacks_some ? 1 : std::clamp(counted, 1U, ledger.copies());
+  summary.discarded &= summary.copies == 1;
   const uint32_t machines = summary.cluster_file.empty() ? 1 : count ? count->machines : summary.machines_with_copies;
   summary.machines_with_copies = summary.copies == 1 ? 1 : std::min(machines, summary.copies);
 }
