@@ -21,6 +21,8 @@ constexpr uint32_t kSpareBuffers = 2;
 // It has addresses for the buffers of so many more writers, which a later plan may bring.
 constexpr uint32_t kMostLaterWriters = 256;
 constexpr size_t kBlocksInOneRead = 64;
+constexpr uint32_t kRingsForAPack = 16;
+constexpr uint32_t kLeastDeathsForARing = 64;
 
 const Store* the_store = nullptr;
 
@@ -206,7 +208,9 @@ bool Store::leave(Place place) const {
     return false;
   }
   ++tables_->writers[pack.writer].late_deaths;
-  return live == 0 || live == pack.written / 2;
+  // A keeper may collect once a third is dead, and nothing else wakes it if the guests write no more.
+  const uint32_t step = std::max(pack.written / kRingsForAPack, kLeastDeathsForARing);
+  return live == 0 || live == pack.written / 2 || (3 * live < 2 * pack.written && live % step == 0);
 }
 
 // A buffer is given to another pack only after this one has let go of it.

@@ -11,8 +11,8 @@
 namespace simclock::engine {
 
 // Packs that have these blocks of a store, and outlive it. A pack of the store just gets a second name, if the blocks
-// take at least half of it. Those of any other are copied, or a log that lies between the blocks of a raw disk would
-// keep all of that disk on two hosts.
+// take at least half of it. Those of any other are copied if there is room, or a log that lies between the blocks of a
+// raw disk would keep all of that disk on two hosts.
 class FinalPacks {
  public:
   struct Place {
@@ -36,7 +36,7 @@ class FinalPacks {
     std::vector<Place> copies;  // The same, if it is not kept.
   };
 
-  void keep_or_copy(Source& source, const blocks::PackSummary& summary);
+  void keep_or_copy(Source& source, const blocks::PackSummary& summary, uint64_t stored_bytes);
   Place copy(ByteView stored, uint64_t sum);
   void close_new_pack();
 

@@ -119,3 +119,20 @@ def test_a_local_host_s_copy_that_has_lost_its_end_is_mended(simclock, tmp_path)
     cut_ends(live_glob(run.dir, "agents/*/runs/*/files/*/*"), 100)
     simclock("files", run.dir, "db", out="out")
     assert (tmp_path / "out/data").read_bytes() == DATA
+
+
+INTERLEAVER = """
+import random
+kept, other = open("data", "wb", 0), open("/tmp/other", "wb", 0)
+for step in range(950):
+    kept.write(random.Random(step).randbytes(9 * 4096)), other.write(random.Random(step + 0.5).randbytes(11 * 4096))
+"""
+
+
+def test_packs_that_are_under_half_used_are_kept_if_their_blocks_cannot_be_copied(make_rig):
+    rig = make_rig(1)
+    rig.resize_disk(0, "100m")
+    scenario = {"duration": "60s", "guests": {"db": {"run": [{"command": ["python3", "-c", INTERLEAVER]}]}}}
+    run = rig.start(scenario, checkpoint_every="1h", host_timeout="60s").wait()
+    assert run.summary["recoveries"] == []
+    assert (run.files("db") / "data").read_bytes() == b"".join(Random(step).randbytes(9 * 4096) for step in range(950))

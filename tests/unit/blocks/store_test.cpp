@@ -209,6 +209,22 @@ TEST_F(Blocks, RewrittenAtRandomTakeBoundedRoom) {
   EXPECT_TRUE(file.is_right());
 }
 
+TEST_F(Blocks, ThatDieWakeAKeeperBeforeHalfAreDead) {
+  File file(memory_, 0, 64 * kBlocksInAMiB);
+  file.fill(1);
+  file.settle();
+  const uint64_t before = file.store.bytes_on_disk();
+  const uint32_t rings = Keeper(file.store).rings();
+  for (size_t at = 0; at < file.blocks.size(); ++at) {
+    at % 20 < 9 ? file.write(at, 0) : void();
+  }
+  if (Keeper(file.store).rings() != rings) {
+    file.settle();
+  }
+  EXPECT_LT(file.store.bytes_on_disk(), before * 0.95);
+  EXPECT_TRUE(file.is_right());
+}
+
 TEST_F(Blocks, OfManyCheckpointsComeToLieInFewPacks) {
   File file(memory_, 0, 200);
   for (size_t at = 0; at < file.blocks.size(); ++at) {
