@@ -364,6 +364,46 @@ TEST(Saving, CollectDoesNotCallLostWhatALoneHostNeverSaved) {
   short_of_shown.expect_at_least(3);
 }
 
+// One that is short of room is not kept from the lone host's ledger, so it is a member before it has the logs.
+TEST(Saving, CollectGetsAllThatWasSavedFromAHostThatHasJustReturnedToALoneOne) {
+  Tally returned;
+  for_each_seed(12, [&](uint64_t) {
+    Schedule schedule(2, 2);
+    schedule.chance_of_a_trial = 0;
+    schedule.guests.repeat = true;
+    schedule.guests.intervals = 1000;
+    schedule.guests.time_for_interval = 500ms;
+    Command& run = schedule.run();
+    await_saving(schedule, 2);
+    schedule.run_for(5s);
+    schedule.kill_agent(1);
+    const auto is_ahead = [](const Ledger& ledger) { return ledger.shown_until > ledger.saved_until + 2s; };
+    ASSERT_TRUE(schedule.run_until([&] { return is_ahead(schedule.ledger()); }));
+    const auto others = [&] { return Audit::vote_of(*schedule.hosts[1]).ledger(); };
+    schedule.crash(run);
+    schedule.remove(0, "checkpoints/");
+    schedule.remove(0, "parity/checkpoints/");
+    const CheckpointId old = others().checkpoint;
+    schedule.hosts[1]->disk.put(Audit::run_folder() + '/' + old.folder() + "/large", std::string(8 << 20, 'x'));
+    schedule.leave_free(1, kDiskReserve + (16 << 20));
+    schedule.start_agent(1);
+    schedule.run_for(1s);
+    Command& resume = schedule.resume();
+    if (!schedule.run_until([&] { return is_ahead(others()); }, 30s)) {
+      return;
+    }
+    schedule.crash(resume);
+    schedule.kill_agent(0);
+    const auto is_lacked = [&](const StoredFile& log) { return !Audit::holds(*schedule.hosts[1], log); };
+    returned += others().members().size() > 1 && std::ranges::any_of(others().logs(), is_lacked) ? 1 : 0;
+
+    const Summary& summary = schedule.finish(schedule.collect());
+    EXPECT_EQ(summary.status, "interrupted") << summary.reason;
+    EXPECT_GE(at_ns(summary.saved_until_ns), schedule.audit.saved_until());
+  });
+  returned.expect_at_least(1);
+}
+
 // All lose power while the ledger that proves a commit is on its way, and one host after another stays away.
 TEST(Saving, WhatCollectCallsSavedOutlastsAnyOneHost) {
   Tally uneven;

@@ -13,6 +13,7 @@
 #include "cluster/coordinator/resuming/history_choice.h"
 #include "cluster/coordinator/resuming/summary_ledger.h"
 #include "cluster/protocol/election.h"
+#include "cluster/protocol/holdings.h"
 #include "cluster/protocol/lineage.h"
 #include "records/analysis/kept_outcome.h"
 #include "records/analysis/shadow_layout.h"
@@ -100,15 +101,23 @@ void describe_collected(Summary& summary, const Ledger& ledger, const scenario::
 }
 
 // What a host has recorded alone was never saved. If that host does not answer, the ledger is cut back to what was.
+// Others may be members again by then, since one that is short of room accepts the ledger before it has the logs.
 void leave_out_unsaved(Ledger& ledger, const std::vector<Contact>& contacts, Summary& summary) {
-  const Hosts members = ledger.members();
-  if (members.size() != 1 || answering_hosts(contacts).contains(*members.begin()) || !ledger.last_commit ||
-      ledger.shown_until <= ledger.saved_until || at_ns(summary.saved_until_ns) > ledger.saved_until || summary.ended) {
+  Hosts silent = ledger.members();
+  Holdings holdings;
+  for (const HostId host : answering_hosts(contacts)) {
+    silent.erase(host);
+    holdings.claim(host, contacts[host].facts.inventory);
+  }
+  const bool have_others_caught_up = ledger.members().size() > 1 && holdings.unclaimed(ledger.logs()).empty();
+  if (silent.empty() || have_others_caught_up || !ledger.last_commit || ledger.shown_until <= ledger.saved_until ||
+      at_ns(summary.saved_until_ns) > ledger.saved_until || summary.ended) {
     return;
   }
-  add_finding(summary, fmt::format("the records from {} on were never saved: only {} has them, and it does not answer",
-                                   scenario::format_duration(ledger.saved_until.time_since_epoch()),
-                                   host_name(*members.begin())));
+  add_finding(summary, fmt::format("the records from {} on were never saved: only {} {}",
+                                   scenario::format_duration(ledger.saved_until.time_since_epoch()), host_names(silent),
+                                   silent.size() == 1 ? "has them, and it does not answer"
+                                                      : "may have them, and they do not answer"));
   std::vector<EpochLogs>& epochs = ledger.logs_by_epoch;
   const auto unsaved = std::ranges::find_if(epochs, [&](const EpochLogs& each) {
     return each.takes_over_at != kNever && each.takes_over_at >= ledger.saved_until;
