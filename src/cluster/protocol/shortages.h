@@ -3,6 +3,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <tuple>
 #include <utility>
 
 #include "cluster/protocol/messages.h"
@@ -24,7 +25,9 @@ struct Shortage {
   std::string reason;
 
   [[nodiscard]] bool is_of_guests() const { return of == Of::kMemory || of == Of::kDisk; }
-  auto operator<=>(const Shortage&) const = default;
+  bool operator<(const Shortage& other) const {
+    return std::tie(of, host, reason) < std::tie(other.of, other.host, other.reason);
+  }
 };
 
 inline std::optional<Shortage> shortage_in(HostId host, const Trouble& trouble) {

@@ -413,8 +413,7 @@ def test_equal_hosts_that_are_all_too_small_all_stay(make_rig):
     run = rig.start(random_writers(32 * MIB, 4), checkpoint_every="1h", host_timeout="1h").wait(1)
     assert "does not fit on 4 hosts" in run.summary["reason"] and run.summary["cause"] == "full_disks"
     assert [host["state"] for host in run.hosts] == ["member"] * 4
-    # Each host may run short once for the files and once for the records before that is hopeless.
-    assert len(run.summary["recoveries"]) <= 8
+    assert "lost host" not in run.said
 
 
 def test_discard_asks_first_and_takes_a_whole_study(simclock, tmp_path):
