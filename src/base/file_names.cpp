@@ -1,7 +1,6 @@
 #include "base/file_names.h"
 
-#include <algorithm>
-#include <ranges>
+#include <string>
 
 namespace simclock {
 
@@ -10,9 +9,8 @@ bool is_file_name(std::string_view name) {
 }
 
 bool stays_inside(std::string_view path) {
-  const auto leads_up = [](const auto& part) { return std::string_view(part.begin(), part.end()) == ".."; };
   return !path.starts_with('/') && path.find('\0') == std::string_view::npos &&
-         std::ranges::none_of(std::views::split(path, '/'), leads_up);
+         ("/" + std::string(path) + "/").find("/../") == std::string::npos;
 }
 
 }  // namespace simclock
