@@ -56,11 +56,16 @@ class ToyWorker {
       const uint32_t calls = exchange_.desk(local()).calls.load();
       const Instant horizon = pacer_.horizon(clock_, next_event());
       const bool is_called = std::exchange(calls_, calls) != calls;
-      if (receive() || is_stirred || is_called || horizon >= std::min(next, exchange_.board(id_).quiet_until.load())) {
+      const bool has_made_room = std::exchange(has_made_room_, false);
+      if (receive() || is_stirred || has_made_room || is_called ||
+          horizon >= std::min(next, exchange_.board(id_).quiet_until.load())) {
         horizon_ = std::max(horizon_, horizon);
       }
     }
   }
+
+  // For a relay that finds its ring full, as in a long feed.
+  void make_room() { has_made_room_ |= receive(); }
 
  private:
   [[nodiscard]] LocalIndex local() const { return exchange_.local_index_of(id_); }
@@ -124,6 +129,7 @@ class ToyWorker {
   Instant clock_ = kStart;
   Instant horizon_ = kNotStarted;
   uint32_t calls_ = 0;
+  bool has_made_room_ = false;
   uint64_t history_ = 0;
   uint64_t handled_ = 0;
 };
@@ -184,7 +190,8 @@ class ToyCluster {
         : memory(Exchange::create(cluster.plan_, host, {})),
           exchange(cluster.plan_, host, memory),
           relay(exchange, cluster.plan_, host, cluster.layout_, Grid(0ns),
-                {[] { return 1 << 28; }, replays_from, kStart, fellows}, [] {}) {
+                {[] { return 1 << 28; }, replays_from, kStart, fellows},
+                [this] { std::ranges::for_each(workers, &ToyWorker::make_room); }) {
       for (const WorkerId worker : exchange.local_workers()) {
         workers.emplace_back(cluster.plan_, cluster.layout_, memory, worker, cluster.mean_gap_, cluster.chains_);
       }
