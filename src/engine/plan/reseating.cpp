@@ -13,6 +13,8 @@ constexpr double kHighLevel = 1.04;
 constexpr double kLowLevel = 0.85;
 // A berth gains nothing by giving up the neighbours of a group that has so much of its load.
 constexpr double kDominantShare = 0.9;
+// Of the highest level. An exchange moves two groups, so it must gain more than a measurement's error.
+constexpr double kLevelWorthAnExchange = 0.93;
 
 uint32_t berth_of_most(Row group, const std::vector<uint32_t>& present) {
   std::map<uint32_t, size_t> counts;
@@ -71,6 +73,32 @@ class Reseater {
     return true;
   }
 
+  // Where each berth has a group or two, none has room for one more. A weak one can still give its heaviest to a
+  // stronger one, for a lighter. Returns whether it has.
+  bool exchange_with_the_highest() {
+    const uint32_t high = highest();
+    const auto heaviest = std::ranges::max_element(members_[high], {}, [&](size_t group) { return loads_[group]; });
+    if (heaviest == members_[high].end()) {
+      return false;
+    }
+    const size_t given = *heaviest;
+    const auto level_after = [&](size_t taken) {
+      const double difference = loads_[given] - loads_[taken];
+      return std::max(level_of(high, -difference), level_of(chosen_[taken], difference));
+    };
+    size_t taken = given;
+    for (size_t other = 0; other < chosen_.size(); ++other) {
+      const bool is_stronger = berths_[chosen_[other]].capacity > berths_[high].capacity;
+      taken = is_stronger && level_after(other) < level_after(taken) ? other : taken;
+    }
+    if (level_after(taken) >= level_of(high) * kLevelWorthAnExchange) {
+      return false;
+    }
+    seat(given, chosen_[taken]);
+    seat(taken, high);
+    return true;
+  }
+
   std::vector<uint32_t> take_result() { return std::move(chosen_); }
 
  private:
@@ -104,7 +132,7 @@ std::vector<uint32_t> reseat(const std::vector<Row>& groups, const std::vector<u
     }
   }
   reseater.seat_the_rest();
-  while (reseater.relieve_the_highest()) {
+  while (reseater.relieve_the_highest() || reseater.exchange_with_the_highest()) {
   }
   return reseater.take_result();
 }

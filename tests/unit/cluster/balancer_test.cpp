@@ -29,8 +29,8 @@ class BalancerTest : public testing::Test {
         heartbeat.progress.workers.resize(1, {.worker = host});
         heartbeat.progress.workers[0].clock += simulated;
         heartbeat.usage.running += simulated;
-        (host == 0 && !stands_still ? heartbeat.usage.queued : heartbeat.progress.workers[0].waited) +=
-            kStep - simulated;
+        Duration& rest_of_first = has_more_work ? heartbeat.usage.running : heartbeat.usage.queued;
+        (host == 0 && !stands_still ? rest_of_first : heartbeat.progress.workers[0].waited) += kStep - simulated;
         heartbeat.usage.absent += host == 0 && stands_still ? kStep - simulated : 0s;
         balancer.update(host, heartbeat, now);
       }
@@ -45,7 +45,8 @@ class BalancerTest : public testing::Test {
   engine::Plan alternative{.workers = {{1, {0, 1, 2, 3}}, {2, {4, 5, 6, 7}}, {3, {8, 9, 10, 11}}},
                            .predicted_slowdown = 1.4};
   Duration left = kForever;
-  bool stands_still = false;  // Then host 0 loses its time while it seems to be waiting for the others.
+  bool stands_still = false;   // Then host 0 loses its time while it seems to be waiting for the others.
+  bool has_more_work = false;  // Then host 0 has all of its core, and its guests need that.
   Balancer balancer;
   WallTime now;
   std::map<HostId, Heartbeat> heartbeats;
@@ -96,6 +97,23 @@ TEST_F(BalancerTest, WaitsLongerWhenThereIsMoreToMove) {
   heartbeats[1].usage.memory_bytes = 6'000'000'000;
   EXPECT_FALSE(run(15s, 0.2));
   EXPECT_TRUE(run(30s, 0.2));
+}
+
+TEST_F(BalancerTest, MakesADearMoveAlthoughSomeReadingsShowNoGain) {
+  heartbeats[1].usage.memory_bytes = 6'000'000'000;
+  for (int spell = 0; spell < 12 && !run(4s, 0.2); ++spell) {
+    run(1s, 0.8);
+  }
+  EXPECT_TRUE(measured);
+}
+
+TEST_F(BalancerTest, DoesNotLeaveAHostThatHasRecoveredBeforeTheMovePaid) {
+  heartbeats[1].usage.memory_bytes = 18'000'000'000;
+  alternative.workers = {{1, {0, 3, 4, 5}}, {2, {1, 6, 7, 8}}, {3, {2, 9, 10, 11}}};
+  ASSERT_FALSE(run(10s, 0.2));
+  has_more_work = true;
+  alternative = plan;
+  EXPECT_FALSE(run(60s, 0.2));
 }
 
 TEST_F(BalancerTest, StaysIfTheRunEndsBeforeAMoveWouldPay) {
@@ -199,26 +217,38 @@ TEST_F(IdleHostTest, MovesAlthoughEveryFifthReadingShowsNoGain) {
   EXPECT_TRUE(has_moved);
 }
 
-// Two hosts of one worker with two guests. At any time the guests of one host fill its core, and the others are idle.
-bool moves_if_the_busy_host_changes_every(Duration spell) {
-  Balancer balancer;
-  balancer.begin_epoch({.workers = {{0, {0, 1}}, {1, {2, 3}}}});
-  const engine::Plan first_parted{.workers = {{0, {0}}, {1, {1, 2, 3}}}, .predicted_slowdown = 0.5};
-  const engine::Plan second_parted{.workers = {{0, {0, 1, 2}}, {1, {3}}}, .predicted_slowdown = 0.5};
-  const auto part_the_busier_pair = [&](const Measurements& so) {
-    return so.guest_load[0] > so.guest_load[2] ? first_parted : second_parted;
+struct Lumps {
+  HostId hosts = 2;
+  int slowdown = 1;
+  bool are_machines = false;
+};
+
+// Hosts of one worker with two guests. At any time the guests of one host fill its core, and the others are idle.
+bool moves_if_the_busy_host_changes_every(Duration spell, Lumps lumps = {}) {
+  Balancer balancer(std::vector<uint32_t>(lumps.are_machines ? 2 * lumps.hosts : 0));
+  engine::Plan pairs;
+  for (HostId host = 0; host < lumps.hosts; ++host) {
+    pairs.workers.push_back({host, {2 * host, 2 * host + 1}});
+  }
+  balancer.begin_epoch(pairs);
+  const auto part_the_busiest_pair = [&](const Measurements& so) {
+    const HostId busiest = (std::ranges::max_element(so.guest_load) - so.guest_load.begin()) / 2;
+    engine::Plan parted{.workers = pairs.workers, .predicted_slowdown = 0.5};
+    parted.workers[busiest].guests.pop_back();
+    parted.workers[(busiest + 1) % lumps.hosts].guests.push_back(2 * busiest + 1);
+    return parted;
   };
   std::map<HostId, Heartbeat> heartbeats;
   for (Duration since{}; since < 60s; since += 100ms) {
     const WallTime now(since + 100ms);
-    for (HostId host = 0; host < 2; ++host) {
+    for (HostId host = 0; host < lumps.hosts; ++host) {
       Heartbeat& heartbeat = heartbeats[host];
       heartbeat.progress.workers.resize(1, {.worker = host});
-      heartbeat.progress.workers[0].clock += 100ms;
-      (since / spell % 2 == host ? heartbeat.usage.running : heartbeat.progress.workers[0].waited) += 100ms;
+      heartbeat.progress.workers[0].clock += Duration(100ms) / lumps.slowdown;
+      (since / spell % lumps.hosts == host ? heartbeat.usage.running : heartbeat.progress.workers[0].waited) += 100ms;
       balancer.update(host, heartbeat, now);
     }
-    if (balancer.review(now, part_the_busier_pair)) {
+    if (balancer.review(now, part_the_busiest_pair)) {
       return true;
     }
   }
@@ -228,6 +258,16 @@ bool moves_if_the_busy_host_changes_every(Duration spell) {
 TEST(LumpyLoad, IsNoReasonToMove) {
   EXPECT_FALSE(moves_if_the_busy_host_changes_every(1s));
   EXPECT_TRUE(moves_if_the_busy_host_changes_every(20s));
+}
+
+// Ten seconds are then a quarter of a virtual one, and the checkpoints of a move would take longer.
+TEST(LumpyLoad, IsNoReasonToMoveBetweenMachinesWhileItIsBriefInVirtualTime) {
+  EXPECT_FALSE(moves_if_the_busy_host_changes_every(10s, {.slowdown = 40, .are_machines = true}));
+  EXPECT_TRUE(moves_if_the_busy_host_changes_every(40s, {.slowdown = 40, .are_machines = true}));
+}
+
+TEST(LumpyLoad, DoesNotAddUpWhatDifferentPlansWouldHaveSaved) {
+  EXPECT_FALSE(moves_if_the_busy_host_changes_every(7s, {.hosts = 9}));
 }
 
 // Four hosts whose guests do next to nothing, and whose clocks wait for `task`.
@@ -252,6 +292,71 @@ TEST(IdleGuests, AreGatheredOnOneHostIfTheyWaitForMessages) {
   EXPECT_TRUE(gathers_guests(Task::kOtherHosts, false));
   EXPECT_FALSE(gathers_guests(Task::kOtherHosts, true));
   EXPECT_FALSE(gathers_guests(Task::kCoordinator, false));
+}
+
+// Three machines. The first has two workers that get a third of their cores. The run is twenty times slower than real
+// time, though no guest has a load of over a half.
+bool leaves_crowded_workers(Duration lookahead, const std::vector<engine::WorkerSummary>& alternative) {
+  Balancer balancer(std::vector<uint32_t>(4));
+  balancer.begin_epoch(
+      {.workers = {{0, {0}, 0, 2}, {0, {1}, 0, 2}, {1, {2}}, {2, {3}}}, .lookahead_between_workers = lookahead});
+  const auto sketch = [&](const Measurements&) {
+    return engine::Plan{.workers = alternative, .predicted_slowdown = 2};
+  };
+  for (Duration since = 100ms; since < 20s; since += 100ms) {
+    const auto worker = [&](uint32_t id, int busy_percent) {
+      return engine::WorkerProgress{
+          .worker = id, .clock = kStart + since / 20, .waited = since - since * busy_percent / 100};
+    };
+    Heartbeat crowded{.progress = {{worker(0, 6), worker(1, 6)}}, .hindrances = {{Task::kKeepingStep}}};
+    crowded.progress.workers[0].spun = since / 4;
+    crowded.usage.running = since / 4 + since / 25;
+    crowded.usage.queued = 2 * crowded.usage.running;
+    balancer.update(0, crowded, WallTime(since));
+    for (const HostId host : {1, 2}) {
+      Heartbeat sound{.progress = {{worker(host + 1, 2)}}, .hindrances = {{Task::kOtherHosts}}};
+      sound.usage.running = since / 50;
+      balancer.update(host, sound, WallTime(since));
+    }
+    if (balancer.review(WallTime(since), sketch)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+TEST(CrowdedWorkers, AreMadeOneIfTheyAreMicrosecondsApart) {
+  const std::vector<engine::WorkerSummary> joined{{0, {0, 1}, 0, 2}, {1, {2}}, {2, {3}}};
+  EXPECT_TRUE(leaves_crowded_workers(20us, joined));
+  EXPECT_FALSE(leaves_crowded_workers(1ms, joined));
+}
+
+TEST(CrowdedWorkers, AreLeftIfOthersWaitForThemLongerThanTheirLoadExplains) {
+  EXPECT_TRUE(leaves_crowded_workers(1ms, {{1, {0, 1}}, {2, {2, 3}}}));
+}
+
+TEST(CrowdedWorkers, AreNoReasonToMoveOtherGuests) {
+  EXPECT_FALSE(leaves_crowded_workers(20us, {{0, {0}, 0, 2}, {0, {1}, 0, 2}, {1, {3}}, {2, {2}}}));
+}
+
+// Host 0 is the busiest of three, and its guests have sent the fewest packets.
+double speed_of_a_host_with_few_packets(Duration reached) {
+  HostSpeeds speeds;
+  std::map<HostId, HostSpeeds::Evidence> evidence;
+  for (HostId host = 0; host < 3; ++host) {
+    speeds.update(host, {{.clock = kStart + 1ms}}, WallTime(0s));
+    engine::WorkerProgress progress{.clock = kStart + reached, .waited = host == 0 ? 0ms : 100ms};
+    progress.packets_sent = host == 0 ? 100 : 300;
+    speeds.update(host, {progress}, WallTime(1s));
+    evidence[host] = {.wall = 1, .sightings = {{0, 10}}};
+  }
+  speeds.judge(evidence, WallTime(1s));
+  return speeds.speeds().at(0);
+}
+
+TEST(HostSpeeds, AreNotComparedBeforeGuestsWorkHasBeenCounted) {
+  EXPECT_EQ(speed_of_a_host_with_few_packets(3ms), 1);
+  EXPECT_LT(speed_of_a_host_with_few_packets(300ms), 0.5);
 }
 
 // One host of four workers that never seem to wait, with a guest each. The run goes at real time.

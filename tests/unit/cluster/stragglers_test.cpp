@@ -31,8 +31,9 @@ scenario::Scenario sites_around_a_hub(uint32_t sites) {
 // Hosts of one core, which keep step at no cost.
 class ModelCluster {
  public:
-  explicit ModelCluster(uint32_t sites)
+  explicit ModelCluster(uint32_t sites, HostId hosts = kHosts)
       : load(size_t{sites} * kGuestsInASite, 0.025),
+        speed(hosts, 1),
         scenario_(sites_around_a_hub(sites)),
         planner_(scenario_),
         balancer_(std::vector<uint32_t>(load.size())) {
@@ -43,8 +44,8 @@ class ModelCluster {
     for (const WallTime end = now_ + span; now_ < end; now_ += kStep) {
       const Duration simulated = scaled(kStep, 1 / slowdown());
       reached += simulated;
-      for (const engine::WorkerSummary& worker : plan_.workers) {
-        report(worker, simulated);
+      for (HostId host = 0; host < speed.size(); ++host) {
+        report(host, simulated);
       }
       for (const HostId host : balancer_.speeds().hosts_to_try()) {
         balancer_.speeds().note_trial(host, is_hidden ? 1 : speed[host]);
@@ -58,10 +59,17 @@ class ModelCluster {
     }
   }
 
+  void simulate(Duration span) {
+    for (const Duration end = reached + span; reached < end;) {
+      run(kStep);
+    }
+  }
+
   [[nodiscard]] double slowdown() const {
     double worst = 0;
+    std::map<HostId, double> loads;
     for (const engine::WorkerSummary& worker : plan_.workers) {
-      worst = std::max(worst, load_of(worker) / speed[worker.host]);
+      worst = std::max(worst, (loads[worker.host] += load_of(worker)) / speed[worker.host]);
     }
     return worst;
   }
@@ -75,7 +83,7 @@ class ModelCluster {
   [[nodiscard]] bool keeps_sites_whole() const { return plan_.lookahead_between_hosts >= 1ms; }
 
   std::vector<double> load;  // By guest.
-  std::vector<double> speed = std::vector<double>(kHosts, 1);
+  std::vector<double> speed;
   bool is_hidden = false;  // Slow hosts' threads have their cores, and only get less done.
   Duration time_to_move = 500ms;
   int moves = 0;
@@ -99,7 +107,7 @@ class ModelCluster {
     for (const engine::WorkerSummary& worker : measured.back_to.empty() ? plan_.workers : decltype(plan_.workers){}) {
       request.present.push_back({worker.host, worker.guests});
     }
-    for (HostId host = 0; host < kHosts; ++host) {
+    for (HostId host = 0; host < speed.size(); ++host) {
       request.hosts.push_back({.machine = host, .speed = measured.speed.contains(host) ? measured.speed.at(host) : 1});
     }
     return planner_.plan(request);
@@ -111,17 +119,29 @@ class ModelCluster {
     heartbeats_.clear();
   }
 
-  void report(const engine::WorkerSummary& worker, Duration simulated) {
-    Heartbeat& heartbeat = heartbeats_[worker.host];
-    heartbeat.progress.workers.resize(1, {.worker = static_cast<uint32_t>(&worker - plan_.workers.data())});
+  // Guests whose addresses collide need a second worker, even on one core.
+  void report(HostId host, Duration simulated) {
+    Heartbeat& heartbeat = heartbeats_[host];
+    heartbeat.seen_running.clear();
+    size_t index = 0;
+    for (uint32_t id = 0; id < plan_.workers.size(); ++id) {
+      if (plan_.workers[id].host == host) {
+        heartbeat.progress.workers.resize(std::max(heartbeat.progress.workers.size(), index + 1), {.worker = id});
+        add_step(plan_.workers[id], simulated, heartbeat.progress.workers[index++], heartbeat);
+      }
+    }
+    balancer_.update(host, heartbeat, now_);
+  }
+
+  void add_step(const engine::WorkerSummary& worker, Duration simulated, engine::WorkerProgress& progress,
+                Heartbeat& heartbeat) {
     const Duration running = scaled(simulated, load_of(worker));
     const Duration busy = scaled(running, 1 / speed[worker.host]);
-    heartbeat.progress.workers[0].clock += simulated;
-    heartbeat.progress.workers[0].waited += kStep - busy;
-    heartbeat.progress.workers[0].computed += running;
+    progress.clock += simulated;
+    progress.waited += kStep - busy;
+    progress.computed += running;
     heartbeat.usage.running += is_hidden ? busy : running;
     heartbeat.usage.queued += is_hidden ? 0s : busy - running;
-    heartbeat.seen_running.clear();
     for (const GuestId guest : worker.guests) {
       for (int look = 0; look < kLooksInAStep; ++look) {
         if (random_.chance(load[guest] / speed[worker.host] / slowdown_of_step(simulated))) {
@@ -129,7 +149,6 @@ class ModelCluster {
         }
       }
     }
-    balancer_.update(worker.host, heartbeat, now_);
   }
 
   static double slowdown_of_step(Duration simulated) { return in_seconds(kStep) / in_seconds(simulated); }
@@ -188,6 +207,37 @@ TEST(Stragglers, ASlowStartDoesNotHideASlowHostAfterwards) {
   cluster.speed[3] = 0.2;
   cluster.run(9s);
   EXPECT_LT(cluster.slowdown(), 1.3 * before);
+}
+
+TEST(Stragglers, AHostThatIsSlowInABusyStartIsNoReasonToSplitSites) {
+  ModelCluster cluster(9);
+  std::ranges::fill(cluster.load, 200 * cluster.load[0]);
+  cluster.speed[3] = 0.1;
+  cluster.simulate(80ms);
+  EXPECT_EQ(cluster.moves, 1);
+  EXPECT_TRUE(cluster.guests_of(3).empty());
+  EXPECT_TRUE(cluster.keeps_sites_whole());
+}
+
+TEST(Stragglers, ABusySiteOnASlowerHostChangesPlacesWithAnIdlerOne) {
+  constexpr HostId kMany = 20;
+  ModelCluster cluster(kMany, kMany);
+  std::vector<std::vector<GuestId>> before;
+  for (HostId host = 0; host < kMany; ++host) {
+    for (const GuestId guest : before.emplace_back(cluster.guests_of(host))) {
+      cluster.load[guest] *= host == 3 ? 6 : 2 + host * 7 % kMany / 20.0;
+    }
+  }
+  const double undisturbed = cluster.slowdown();
+  cluster.speed[3] = 0.55;
+  cluster.run(60s);
+  EXPECT_EQ(cluster.moves, 1);
+  EXPECT_NEAR(cluster.slowdown(), undisturbed, 1e-6);
+  size_t changed = 0;
+  for (HostId host = 0; host < kMany; ++host) {
+    changed += cluster.guests_of(host) == before[host] ? 0 : 1;
+  }
+  EXPECT_EQ(changed, 2U);
 }
 
 TEST(Stragglers, AHostThatHasRecoveredGetsGuestsAgain) {

@@ -23,8 +23,10 @@ constexpr double kMostCheckpointing = 0.25;
 constexpr double kLeastGain = 0.25;
 // But a host that has slowed down or recovered is no error of measurement.
 constexpr double kLeastGainFromNewSpeeds = 0.08;
+// So that a new plan can catch up with one that has saved less for longer.
+constexpr size_t kMostProspects = 4;
 constexpr double kKeptAfterACalmReading = 0.75;
-constexpr double kKeptOfOlderLoads = 0.75;
+constexpr double kCostsRemembered = 2;
 // While a host looks slow or a move is on trial.
 constexpr Duration kReviewInDoubtEvery = 500ms;
 constexpr size_t kReadingsOfAPace = 4;
@@ -40,26 +42,48 @@ constexpr Duration kLeastCostWithinAHost = 200ms;
 // A move that promised nothing is taken back if the run is so much slower.
 constexpr double kMostHarm = 0.15;
 constexpr double kClearlySlow = 0.7;
+// Among dozens of shared machines, one or another is always clearly slow for some seconds.
+constexpr double kFarSlower = 0.5;
+// Times what their load explains. Workers that are microseconds apart cost some of it on any host.
+constexpr double kCollapse = 2;
+
+double speed_in(const Measurements& measured, HostId host) {
+  return measured.speed.contains(host) ? measured.speed.at(host) : 1;
+}
+
+struct Bottleneck {
+  double slowdown = 0;
+  HostId host = 0;
+};
 
 // The slowdown if keeping step cost nothing: that of the busiest worker, or of the busiest host's cores together.
 // And while a host stands still all do, however few guests it has.
-double bottleneck_of(const std::vector<engine::WorkerSummary>& workers, const LoadMeter::Reading& reading) {
-  const Measurements& measured = reading.measured;
-  double worst = 0;
+Bottleneck bottleneck_of(const std::vector<engine::WorkerSummary>& workers, const LoadMeter::Reading& reading) {
+  Bottleneck worst;
   std::map<HostId, double> load_on_a_core;
   for (const engine::WorkerSummary& worker : workers) {
     double load = 0;
     for (const GuestId guest : worker.guests) {
-      load += measured.guest_load[guest];
+      load += reading.measured.guest_load[guest];
     }
-    const auto speed = measured.speed.find(worker.host);
-    load /= speed == measured.speed.end() ? 1 : speed->second;
-    worst = std::max({worst, load, load_on_a_core[worker.host] += load / worker.host_cores});
-    if (const auto absence = reading.absence.find(worker.host); absence != reading.absence.end()) {
-      worst = std::max(worst, absence->second * reading.slowdown);
-    }
+    load /= speed_in(reading.measured, worker.host);
+    const double absence = reading.absence.contains(worker.host) ? reading.absence.at(worker.host) : 0;
+    const double slowdown =
+        std::max({load, load_on_a_core[worker.host] += load / worker.host_cores, absence * reading.slowdown});
+    worst = slowdown > worst.slowdown ? Bottleneck{slowdown, worker.host} : worst;
   }
   return worst;
+}
+
+// By host, the guests of each of its workers.
+using Seating = std::map<HostId, std::set<std::set<GuestId>>>;
+
+Seating seating_of(const std::vector<engine::WorkerSummary>& workers) {
+  Seating seating;
+  for (const engine::WorkerSummary& worker : workers) {
+    seating[worker.host].emplace(worker.guests.begin(), worker.guests.end());
+  }
+  return seating;
 }
 
 size_t count_hosts(const std::vector<engine::WorkerSummary>& workers) {
@@ -84,10 +108,6 @@ double most_arriving(const std::vector<engine::WorkerSummary>& present,
     }
   }
   return most / std::ranges::max_element(counts, {}, [](const auto& count) { return count.second; })->second;
-}
-
-double speed_in(const Measurements& measured, HostId host) {
-  return measured.speed.contains(host) ? measured.speed.at(host) : 1;
 }
 
 bool has_one_slowed_down(const Measurements& before, const Measurements& now) {
@@ -128,7 +148,8 @@ void Balancer::begin_epoch(const engine::Plan& plan) {
   workers_ = plan.workers;
   shares_memory_ = plan.shares_memory;
   is_tight_ = engine::cost::is_tight(plan.lookahead_between_workers);
-  seconds_lost_ = seconds_lost_to_width_ = 0;
+  prospects_.clear();
+  seconds_lost_to_width_ = 0;
   paces_.clear();
 }
 
@@ -150,35 +171,6 @@ bool Balancer::are_loads_telling(const LoadMeter::Reading& reading) const {
   return most->load <= kMostUnsteadiness * least->load + kDoubt * reading.slowdown;
 }
 
-// Both must agree: the first leaves out the cost of keeping in step, and the second is only a model of it.
-Balancer::Prospect Balancer::weigh(const Sketch& sketch, const LoadMeter::Reading& reading,
-                                   Measurements expected) const {
-  const engine::Plan plan = sketch(expected);
-  Prospect prospect{expected, 0, static_cast<uint64_t>(most_arriving(workers_, plan.workers) * meter_.most_bytes())};
-  if (plan.fill > engine::kFullHost) {
-    return prospect;
-  }
-  const double bottleneck = bottleneck_of(workers_, reading);
-  const double relief = bottleneck - bottleneck_of(plan.workers, reading);
-  // Gathering guests seldom relieves a worker, but ends the waits for other hosts' messages.
-  if (!shares_memory_ && 2 * count_hosts(plan.workers) <= count_hosts(workers_) && are_loads_telling(reading)) {
-    prospect.gain =
-        std::min(relief + reading.between_hosts * reading.slowdown, reading.slowdown - plan.predicted_slowdown);
-    return prospect;
-  }
-  // Where the bottleneck is most of the slowdown, the waits that it causes go with it.
-  const double waits_too = bottleneck > reading.slowdown / 2 ? std::max(reading.slowdown / bottleneck, 1.0) : 1;
-  double present = reading.slowdown;
-  // What one more host gains is less than the model's own error, which a comparison within the model leaves out.
-  if (relief > 0 && have_speeds_changed(in_force_, expected)) {
-    expected.speed = in_force_.speed;
-    present = std::max(present, sketch(expected).predicted_slowdown);
-  }
-  prospect.gain = std::min(relief * waits_too, present - plan.predicted_slowdown);
-  return prospect;
-}
-
-// The load is as large as it is now, and divides among the guests as it usually does; or evenly, if that is not known.
 Measurements Balancer::expected_after(const LoadMeter::Reading& reading) const {
   Measurements expected = reading.measured;
   expected.speed = meter_.speeds().lasting_speeds();
@@ -188,24 +180,120 @@ Measurements Balancer::expected_after(const LoadMeter::Reading& reading) const {
       expected.crowded[host] = share;
     }
   }
-  const double total = std::reduce(expected.guest_load.begin(), expected.guest_load.end());
-  if (const double usual = std::reduce(usual_load_.begin(), usual_load_.end());
-      usual > 0 && are_loads_telling(reading)) {
-    std::ranges::transform(usual_load_, expected.guest_load.begin(), [&](double load) { return load * total / usual; });
-  } else {
-    std::ranges::fill(expected.guest_load, total / std::ssize(expected.guest_load));
-  }
+  expected.guest_load = usual_loads_.expected_after(expected.guest_load, !are_loads_telling(reading));
   return expected;
 }
 
-// A reading counts by its virtual time. One of a slow start has loads a hundred times the usual, for next to no time.
-void Balancer::learn_loads(const LoadMeter::Reading& reading) {
-  ++readings_;
-  simulated_of_late_ = simulated_of_late_ * kKeptOfOlderLoads + reading.simulated;
-  const double weight = reading.simulated / simulated_of_late_;
-  usual_load_.resize(reading.measured.guest_load.size());
-  std::ranges::transform(usual_load_, reading.measured.guest_load, usual_load_.begin(),
-                         [&](double usual, double latest) { return std::lerp(usual, latest, weight); });
+Balancer::Prospect Balancer::think_of(const Sketch& sketch, Measurements expected) const {
+  Prospect prospect{expected, sketch(expected)};
+  prospect.bytes = bytes_to_move_to(prospect.plan);
+  // What one more host gains is less than the model's own error, which a comparison within the model leaves out.
+  if (have_speeds_changed(in_force_, expected)) {
+    expected.speed = in_force_.speed;
+    prospect.present_by_model = sketch(expected).predicted_slowdown;
+  }
+  return prospect;
+}
+
+bool Balancer::gathers_guests(const engine::Plan& plan) const {
+  return !shares_memory_ && 2 * count_hosts(plan.workers) <= count_hosts(workers_);
+}
+
+// Workers on a host that is short of cores wait for strangers' time slices, and at every step if they are microseconds
+// apart. No load shows that, but the other hosts' waits do. This is the slowdown from those that `plan` would end.
+double Balancer::waits_for_slow_hosts(const engine::Plan& plan, const LoadMeter::Reading& reading) const {
+  if (!are_hosts_apart_) {
+    return 0;
+  }
+  Seating present = seating_of(workers_);
+  Seating next = seating_of(plan.workers);
+  const double by_loads = bottleneck_of(workers_, reading).slowdown;
+  double worst = 0;
+  for (const auto& [host, share] : reading.waited_for) {
+    const double speed = speed_in(reading.measured, host);
+    const double waits = share * (1 - reading.saving) * reading.slowdown;
+    const bool has_collapsed =
+        is_tight_ && speed < kClearlySlow && present[host].size() > 1 && waits > kCollapse * by_loads;
+    if (has_collapsed ? next[host] != present[host] : speed < kFarSlower && next[host].empty()) {
+      worst = std::max(worst, waits);
+    }
+  }
+  return worst;
+}
+
+// Both must agree: the first leaves out the cost of keeping in step, and the second is only a model of it.
+double Balancer::gain_of(const Prospect& prospect, const LoadMeter::Reading& reading) const {
+  const engine::Plan& plan = prospect.plan;
+  if (plan.fill > engine::kFullHost) {
+    return 0;
+  }
+  const double bottleneck = std::max(bottleneck_of(workers_, reading).slowdown, waits_for_slow_hosts(plan, reading));
+  const double relief = bottleneck - bottleneck_of(plan.workers, reading).slowdown;
+  // Gathering guests seldom relieves a worker, but ends the waits for other hosts' messages.
+  if (gathers_guests(plan) && are_loads_telling(reading)) {
+    return std::min(relief + reading.between_hosts * reading.slowdown, reading.slowdown - plan.predicted_slowdown);
+  }
+  // Where the bottleneck is most of the slowdown, the waits that it causes go with it.
+  const double waits_too = bottleneck > reading.slowdown / 2 ? std::max(reading.slowdown / bottleneck, 1.0) : 1;
+  return std::min(relief * waits_too, std::max(reading.slowdown, prospect.present_by_model) - plan.predicted_slowdown);
+}
+
+// Before any guest is restored on another machine, every host writes checkpoints of all that it has.
+uint64_t Balancer::bytes_to_move_to(const engine::Plan& plan) const {
+  return static_cast<uint64_t>((most_arriving(workers_, plan.workers) + (are_hosts_apart_ ? 1 : 0)) *
+                               meter_.most_bytes());
+}
+
+// Disturbed readings must not wipe out what the others have shown, and the dearer a move is, the more there will be
+// before it has paid.
+void Balancer::credit(Prospect& prospect, const LoadMeter::Reading& reading, bool is_telling) const {
+  const double least = have_speeds_changed(in_force_, prospect.planned_by) ? kLeastGainFromNewSpeeds : kLeastGain;
+  const double gain = is_telling ? gain_of(prospect, reading) : 0;
+  auto& [seconds, simulated] = prospect.savings;
+  prospect.gain = gain > least * reading.slowdown ? gain : 0;
+  if (prospect.gain > 0) {
+    seconds += gain * reading.simulated;
+    simulated += reading.simulated;
+    return;
+  }
+  const double memory = kCostsRemembered * MoveCost::of_bytes(prospect.bytes);
+  const double kept = std::max(kKeptAfterACalmReading, memory / (memory + reading.slowdown * reading.simulated));
+  seconds = std::max(seconds * kept + std::min(gain, 0.0) * reading.simulated, 0.0);
+  simulated = seconds > 0 ? simulated * kept : 0;
+}
+
+// A plan is judged by readings that it was not made from, and keeps only what it has saved itself. A slow run's reading
+// covers so little virtual time that a few guests have all of its work, and hindsight would always find a better plan.
+void Balancer::weigh_prospects(const Sketch& sketch, const LoadMeter::Reading& reading) {
+  Measurements expected = expected_after(reading);
+  const bool is_telling = !trial_ && (have_speeds_changed(in_force_, expected) || are_loads_telling(reading));
+  if (is_telling) {
+    Prospect latest = think_of(sketch, std::move(expected));
+    const auto known = std::ranges::find(prospects_, seating_of(latest.plan.workers),
+                                         [](const Prospect& each) { return seating_of(each.plan.workers); });
+    if (known != prospects_.end()) {
+      latest.savings = known->savings;
+      prospects_.erase(known);
+    }
+    prospects_.push_back(std::move(latest));
+  }
+  std::ranges::for_each(prospects_, [&](Prospect& prospect) { credit(prospect, reading, is_telling); });
+  std::ranges::stable_sort(prospects_, std::greater{}, [](const Prospect& each) { return each.savings.seconds; });
+  prospects_.resize(std::min(prospects_.size(), kMostProspects));
+}
+
+// A host's slowness and the flights of messages do not end with a burst, but a busy worker's load may. And a plan that
+// did without a host must not do so once that has recovered.
+bool Balancer::would_outlast_a_move(const Prospect& prospect, const LoadMeter::Reading& reading) const {
+  const Measurements lasting{.speed = meter_.speeds().lasting_speeds()};
+  const auto has_recovered = [&](const auto& speed) {
+    return speed.second < kFarSlower && speed_in(lasting, speed.first) == 1;
+  };
+  const Bottleneck bottleneck = bottleneck_of(workers_, reading);
+  return std::ranges::none_of(prospect.planned_by.speed, has_recovered) &&
+         (prospect.savings.simulated >= in_seconds(lead()) || gathers_guests(prospect.plan) ||
+          speed_in(lasting, bottleneck.host) < kFarSlower ||
+          waits_for_slow_hosts(prospect.plan, reading) > bottleneck.slowdown);
 }
 
 // The run may have come to busier times meanwhile, or to idler ones. So it must be slower by both measures.
@@ -281,40 +369,37 @@ std::optional<Measurements> Balancer::review(WallTime now, const Sketch& sketch,
     in_force_.back_to.clear();
     return way_back;
   }
-  // A plan is judged by a reading that it was not made from. A slow run's reading covers so little virtual time that
-  // a few guests have all of its work, and hindsight would always find a better plan.
-  Measurements expected = expected_after(*reading);
-  const bool has_new_speeds = have_speeds_changed(in_force_, expected);
-  Prospect prospect = !trial_ && (has_new_speeds || are_loads_telling(*reading))
-                          ? weigh(sketch, *reading, std::move(expected))
-                          : Prospect{};
-  learn_loads(*reading);
-  // One disturbed reading must not wipe out what the others have shown.
-  seconds_lost_ = prospect.gain > (has_new_speeds ? kLeastGainFromNewSpeeds : kLeastGain) * reading->slowdown
-                      ? seconds_lost_ + prospect.gain * reading->simulated
-                      : seconds_lost_ * kKeptAfterACalmReading;
+  weigh_prospects(sketch, *reading);
+  ++readings_;
+  usual_loads_.learn(reading->measured.guest_load, reading->simulated);
   if (auto fewer = !trial_ && meter_.is_split_on_one_host() ? weigh_fewer_cores(now, *reading, sketch) : std::nullopt) {
-    return ask_to_move(now, {std::move(*fewer), 0, meter_.most_bytes()}, reading->slowdown);
+    return ask_to_move(now, std::move(*fewer), meter_.most_bytes(), 0);
   }
+  const auto found = std::ranges::find_if(
+      prospects_, [&](const Prospect& each) { return each.gain > 0 && would_outlast_a_move(each, *reading); });
+  if (found == prospects_.end()) {
+    return std::nullopt;
+  }
+  Prospect& best = *found;
   // Where most hosts are slow, or all share a machine, it is chance which are slowest just now.
   const auto is_slow = [](const auto& speed) { return speed.second < 1; };
   const bool is_plain =
-      has_new_speeds && are_hosts_apart_ &&
+      are_hosts_apart_ && have_speeds_changed(in_force_, best.planned_by) &&
       2 * std::ranges::count_if(reading->measured.speed, is_slow) <= std::ssize(reading->measured.speed);
   // What has been lost is a guess at what will be, but no imbalance outlasts the run.
-  if (std::min(seconds_lost_, prospect.gain * in_seconds(left)) <
-      cost_.of(prospect.bytes, is_plain ? kLeastCostForSpeeds : kLeastCostForLoads, now)) {
+  if (std::min(best.savings.seconds, best.gain * in_seconds(left)) <
+      cost_.of(best.bytes, is_plain ? kLeastCostForSpeeds : kLeastCostForLoads, now)) {
     return std::nullopt;
   }
-  return ask_to_move(now, std::move(prospect), reading->slowdown);
+  return ask_to_move(now, std::move(best.planned_by), best.bytes, best.gain / reading->slowdown);
 }
 
-Measurements Balancer::ask_to_move(WallTime now, Prospect prospect, double slowdown) {
+Measurements Balancer::ask_to_move(WallTime now, Measurements planned_by, uint64_t bytes, double hoped_share) {
   has_asked_ = true;
-  cost_.note_asked(now, prospect.bytes);
+  cost_.note_asked(now, bytes);
   // The oldest reading may be from before whatever calls for the move.
   paces_.erase(paces_.begin(), paces_.end() - std::min(paces_.size(), kSteadyReadings - 1));
-  trial_ = {std::exchange(in_force_, std::move(prospect.planned_by)), pace_of_late(), prospect.gain / slowdown};
+  trial_ = {std::exchange(in_force_, std::move(planned_by)), pace_of_late(), hoped_share};
   for (const engine::WorkerSummary& worker : workers_) {
     trial_->way_back.back_to.push_back({worker.host, worker.guests});
   }

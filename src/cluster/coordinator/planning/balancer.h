@@ -6,12 +6,13 @@
 
 #include "cluster/coordinator/planning/load_meter.h"
 #include "cluster/coordinator/planning/move_cost.h"
+#include "cluster/coordinator/planning/usual_loads.h"
 
 namespace simclock::cluster {
 
-// Decides when to move guests. How long an imbalance will last is unknown, so it moves once the imbalance has cost as
-// much as the move will: that never loses more than twice what is needed. Each move is then on trial, and is taken back
-// if the run is no faster. No I/O.
+// Decides when to move guests. How long an imbalance will last is unknown, so it moves once one and the same other plan
+// would have saved as much as the move will cost: that never loses more than twice what is needed. Each move is then on
+// trial, and is taken back if the run is no faster. No I/O.
 class Balancer {
  public:
   using Sketch = std::function<engine::Plan(const Measurements&)>;
@@ -19,7 +20,8 @@ class Balancer {
   // As for LoadMeter. Hosts on one machine have one speed, so they are not compared.
   static std::vector<uint32_t> groups_of(const scenario::Scenario& scenario, bool hosts_are_local);
 
-  explicit Balancer(std::vector<uint32_t> groups = {}) : are_hosts_apart_(!groups.empty()), meter_(std::move(groups)) {}
+  explicit Balancer(std::vector<uint32_t> groups = {})
+      : are_hosts_apart_(!groups.empty()), meter_(std::move(groups)), usual_loads_(lead()) {}
 
   void begin_epoch(const engine::Plan& plan);
   HostSpeeds& speeds() { return meter_.speeds(); }
@@ -37,10 +39,18 @@ class Balancer {
     double simulated = 0;
     double work = 0;
   };
+  // What a plan would have saved since it was first thought of.
+  struct Savings {
+    double seconds = 0;
+    double simulated = 0;  // The virtual seconds in which it would have.
+  };
   struct Prospect {
     Measurements planned_by;
-    double gain = 0;
-    uint64_t bytes = 0;  // As for MoveCost.
+    engine::Plan plan;
+    uint64_t bytes = 0;           // As for MoveCost.
+    double present_by_model = 0;  // The slowdown of the present plan, where only the model can compare the two.
+    double gain = 0;              // Of the slowdown in the last reading.
+    Savings savings;
   };
   struct Trial {
     Measurements way_back;
@@ -50,26 +60,32 @@ class Balancer {
 
   [[nodiscard]] Pace pace_of_late() const;
   [[nodiscard]] bool are_loads_telling(const LoadMeter::Reading& reading) const;
-  [[nodiscard]] Prospect weigh(const Sketch& sketch, const LoadMeter::Reading& reading, Measurements expected) const;
+  [[nodiscard]] Duration lead() const { return are_hosts_apart_ ? kLeadOfAMove : 0s; }
   [[nodiscard]] Measurements expected_after(const LoadMeter::Reading& reading) const;
-  void learn_loads(const LoadMeter::Reading& reading);
+  [[nodiscard]] Prospect think_of(const Sketch& sketch, Measurements expected) const;
+  [[nodiscard]] bool gathers_guests(const engine::Plan& plan) const;
+  [[nodiscard]] double waits_for_slow_hosts(const engine::Plan& plan, const LoadMeter::Reading& reading) const;
+  [[nodiscard]] double gain_of(const Prospect& prospect, const LoadMeter::Reading& reading) const;
+  [[nodiscard]] uint64_t bytes_to_move_to(const engine::Plan& plan) const;
+  void credit(Prospect& prospect, const LoadMeter::Reading& reading, bool is_telling) const;
+  void weigh_prospects(const Sketch& sketch, const LoadMeter::Reading& reading);
+  [[nodiscard]] bool would_outlast_a_move(const Prospect& prospect, const LoadMeter::Reading& reading) const;
   // Returns whether the last move must be taken back.
   bool has_trial_failed(const Trial& trial, const LoadMeter::Reading& reading);
-  Measurements ask_to_move(WallTime now, Prospect prospect, double slowdown);
+  Measurements ask_to_move(WallTime now, Measurements planned_by, uint64_t bytes, double hoped_share);
   std::optional<Measurements> weigh_fewer_cores(WallTime now, const LoadMeter::Reading& reading, const Sketch& sketch);
 
   bool are_hosts_apart_;
   LoadMeter meter_;
   MoveCost cost_;
   std::vector<engine::WorkerSummary> workers_;
-  std::vector<double> usual_load_;  // By guest: a running mean of the readings.
-  double simulated_of_late_ = 0;    // The weight of that mean.
-  std::deque<Pace> paces_;          // The last few readings of this epoch.
+  UsualLoads usual_loads_;
+  std::deque<Pace> paces_;           // The last few readings of this epoch.
+  std::vector<Prospect> prospects_;  // Those that would have saved most come first.
   Measurements in_force_;
   std::optional<Trial> trial_;
   std::optional<WallTime> stood_since_;  // For a move, until all workers run again.
   WallTime next_review_;
-  double seconds_lost_ = 0;
   double seconds_lost_to_width_ = 0;
   bool shares_memory_ = false;
   bool is_tight_ = false;

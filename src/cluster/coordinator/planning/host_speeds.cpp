@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "engine/plan/cost_model.h"
+#include "records/format/interval.h"
 
 namespace simclock::cluster {
 namespace {
@@ -39,6 +40,13 @@ double share_of_a_core(const Evidence& seen, double last_known) {
   const double unstolen = share_left_by_hypervisor(seen.before.machine, seen.after.machine);
   const double share = running > 0 ? without_noise(running / wanted * unstolen) : 1;
   return wanted < kLeastTellingDemand * unstolen * seen.wall ? std::max(share, last_known) : share;
+}
+
+// Guests that use no CPU time have none counted. Nor have any before the first interval ends, when some hosts are
+// further into starting their guests than others.
+bool has_closed_an_interval(const engine::WorkerProgress& before, const engine::WorkerProgress& after) {
+  return after.computed != before.computed ||
+         (after.computed == 0ns && after.clock - before.clock > records::kInterval);
 }
 
 std::map<uint32_t, double> as_shares(std::map<uint32_t, double> counts) {
@@ -89,7 +97,7 @@ void HostSpeeds::update(HostId id, const std::vector<engine::WorkerProgress>& wo
     const engine::WorkerProgress& after = workers[index];
     if (index == host.counted.size()) {
       host.counted.emplace_back(now, after);
-    } else if (after.computed == 0ns || after.computed != host.counted[index].second.computed) {
+    } else if (has_closed_an_interval(host.counted[index].second, after)) {
       const auto [then, before] = std::exchange(host.counted[index], {now, after});
       host.output.work += work_between(before, after);
       host.output.busy += in_seconds(now - then - (after.waited - before.waited));

@@ -115,7 +115,9 @@ void LoadMeter::read_hindrances(Reading& reading) const {
   }
   reading.between_hosts = waits_.empty() ? 0 : 1;
   for (const auto& [host, waits] : waits_) {
-    reading.between_hosts = std::min(reading.between_hosts, static_cast<double>(waits) / looks_.at(host));
+    const double share = static_cast<double>(waits) / looks_.at(host);
+    reading.between_hosts = std::min(reading.between_hosts, share);
+    reading.waited_for[host] = 1 - share;
   }
   // One host's checkpoint holds up all the others, however many they are.
   const double own_looks =

@@ -26,9 +26,10 @@ class LoadMeter {
     Measurements measured;
     double simulated = 0;  // Seconds.
     double slowdown = 0;
-    double work = 0;                   // Seconds in the guests' own terms, which are the same under any plan.
-    double yet_to_start = 0;           // The share of the guests.
-    std::map<HostId, double> absence;  // The share of the time for which a host stood still, if that was much.
+    double work = 0;                      // Seconds in the guests' own terms, which are the same under any plan.
+    double yet_to_start = 0;              // The share of the guests.
+    std::map<HostId, double> absence;     // The share of the time for which a host stood still, if that was much.
+    std::map<HostId, double> waited_for;  // The share of the time for which a host waited for no other.
     // Shares of the time for which the run was held back by these.
     double outside_workers = 0;
     double translating = 0;

@@ -13,10 +13,12 @@ constexpr double kDoubtsFromAFailure = 8;
 
 }  // namespace
 
+double MoveCost::of_bytes(uint64_t bytes) { return static_cast<double>(bytes) / kRestoredBytesPerSecond; }
+
 void MoveCost::note_asked(WallTime now, uint64_t bytes) {
   doubts_ = doubts(now) + 1;
   asked_at_ = now;
-  asked_for_bytes_ = static_cast<double>(bytes) / kRestoredBytesPerSecond;
+  asked_for_bytes_ = of_bytes(bytes);
 }
 
 void MoveCost::note_standstill(Duration lasting) { timed_ = in_seconds(lasting) - asked_for_bytes_; }
@@ -30,8 +32,7 @@ void MoveCost::note_failure(WallTime now) {
 
 // Each move that did not pay makes the next harder to justify for a while, in case the measurements mislead.
 double MoveCost::of(uint64_t bytes, Duration least, WallTime now) const {
-  return (std::max(in_seconds(least), timed_) + static_cast<double>(bytes) / kRestoredBytesPerSecond) *
-         (1 + doubts(now));
+  return (std::max(in_seconds(least), timed_) + of_bytes(bytes)) * (1 + doubts(now));
 }
 
 double MoveCost::doubts(WallTime now) const {

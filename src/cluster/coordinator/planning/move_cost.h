@@ -9,7 +9,8 @@ namespace simclock::cluster {
 // What moving guests would cost now, in wall seconds. It begins with a guess, and learns from each move. No I/O.
 class MoveCost {
  public:
-  // In all of these, `bytes` are the most that one host must restore.
+  // In all of these, `bytes` are the most that one host must write and restore.
+  static double of_bytes(uint64_t bytes);
   void note_asked(WallTime now, uint64_t bytes);
   void note_standstill(Duration lasting);
   // The last move has turned out to pay, so it is no reason to doubt the measurements.
