@@ -68,6 +68,33 @@ TEST(Moves, LetTheClockRunWhileStateIsCopiedAhead) {
   copies.expect_at_least(4);
 }
 
+TEST(Moves, AreMadeEvenIfEachCopyOutlastsTheGapBetweenCheckpoints) {
+  Tally copies;
+  for_each_seed(4, [&](uint64_t) {
+    Schedule schedule(5, 5);
+    schedule.settings.host_timeout = RunSettings{}.host_timeout;
+    schedule.settings.checkpoint_every = 100ms;
+    Command& run = run_large_guests(schedule);
+    std::set<std::pair<Epoch, uint64_t>> shipments;
+    schedule.on_order = [&](const Order& order) {
+      const auto* obtain = std::get_if<Obtain>(&order.body);
+      if (obtain != nullptr && obtain->purpose == Obtain::Purpose::kAhead) {
+        shipments.emplace(order.epoch, obtain->id);
+      }
+    };
+    schedule.delay_of = [&](const Notice& notice) -> Duration {
+      const auto* answer = std::get_if<Obtained>(&notice.body);
+      return answer != nullptr && shipments.contains({notice.epoch, answer->id}) ? 500ms : 0ms;
+    };
+    EXPECT_EQ(schedule.finish(drain(schedule, last_runner(schedule))).reason, "");
+    // The first copy, and one for each further checkpoint that a move may take.
+    EXPECT_LE(shipments.size(), 5U);
+    copies += shipments.empty() ? 0 : 1;
+    schedule.expect_saved_to_the_end(run);
+  });
+  copies.expect_at_least(2);
+}
+
 TEST(Moves, SurviveAnyFaultAtAnyStep) {
   Tally kept;
   for_each_seed(24, [&](uint64_t seed) {

@@ -52,10 +52,12 @@ Move::Step Move::advance(Team& team, const CheckpointManifest& manifest, std::op
     return Step::kLastCheckpoint;
   }
   std::erase_if(awaited_, [&](HostId host) { return !team.members.contains(host); });
-  if (awaited_.empty() && copied_ != manifest.id) {
+  // Checkpoints also come by themselves, perhaps during every copy. So each copy is judged before the next begins.
+  if (!is_copying_ && copied_ != manifest.id) {
     copy_ahead(team, manifest, now);
   }
-  if (!awaited_.empty()) {
+  is_copying_ = !awaited_.empty();
+  if (is_copying_) {
     return Step::kWait;
   }
   // The next checkpoint is taken to be like this one.

@@ -40,7 +40,8 @@ class Move {
   std::optional<CheckpointId> copied_;
   uint64_t shipment_ = 0;
   Hosts awaited_;
-  WallTime began_;  // That shipment.
+  bool is_copying_ = false;  // As of the last step.
+  WallTime began_;           // Of the last shipment.
   uint32_t checkpoints_ = 0;
   Duration least_standstill_ = kForever;  // That an earlier one would have cost.
 };
