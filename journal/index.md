@@ -19,12 +19,15 @@ This page is written by tools/index-journal.
 - [Seven clerks sync most ledgers](decisions/cluster/clerks.md)
 - [Records are committed on two hosts, and recovery is repetition](decisions/cluster/commit-and-recovery.md)
 - [corvid-repair on forty hosts](decisions/cluster/corvid-repair-on-forty-hosts.md)
+- [corvid-store on forty hosts](decisions/cluster/corvid-store-on-forty-hosts.md)
 - [A run that needs no machine](decisions/cluster/detached-runs.md)
 - [Files by content](decisions/cluster/files-by-content.md)
 - [Keeping a real store's data on disk](decisions/cluster/files-on-disk.md)
 - [Hosts that come and go](decisions/cluster/hosts-that-come-and-go.md)
 - [Hosts that differ](decisions/cluster/hosts-that-differ.md)
 - [Judging hosts, and what a move costs](decisions/cluster/judging-hosts.md)
+- [Room is judged once, from all hosts](decisions/cluster/judging-room-once.md)
+- [Knowing an archive](decisions/cluster/knowing-an-archive.md)
 - [How little disk and time a checkpoint can take](decisions/cluster/limits-of-checkpoints.md)
 - [Restoring from a few pieces](decisions/cluster/local-pieces.md)
 - [Moving guests while the rest run](decisions/cluster/moves-while-the-rest-run.md)
@@ -51,6 +54,7 @@ This page is written by tools/index-journal.
 - [Three old doubts about the cluster](decisions/cluster/three-old-doubts.md)
 - [Twins of inputs](decisions/cluster/twins-of-inputs.md)
 - [When disks forget](decisions/cluster/two-histories.md)
+- [When guests move for room](decisions/cluster/when-guests-move-for-room.md)
 
 ## decisions/engine
 
@@ -199,6 +203,7 @@ This page is written by tools/index-journal.
 
 - [Many short runs from one state](decisions/study/cheap-branches.md)
 - [Keeping and explaining a failure](decisions/study/explaining-a-failure.md)
+- [The features that were taken out of 0.16.0](decisions/study/features-taken-out.md)
 - [Figures from a study](decisions/study/figures-from-a-study.md)
 - [A warm-up that is run once](decisions/study/shared-warm-ups.md)
 
@@ -225,12 +230,15 @@ This page is written by tools/index-journal.
 - [A caretaker outbid a `resume`](bugs/cluster/bug-a-caretaker-outbid-a-resume.md)
 - [A checkpoint that was still being written took the room that guests needed](bugs/cluster/bug-a-checkpoint-being-written-took-guests-room.md)
 - [A checkpoint outlived its run](bugs/cluster/bug-a-checkpoint-outlived-its-run.md)
+- [A checkpoint took room that guests' files needed](bugs/cluster/bug-a-checkpoint-took-the-room-of-guests-files.md)
 - [A copied data folder kept its original's rack, and a swap of addresses traded names](bugs/cluster/bug-a-copied-disk-kept-its-rack-and-a-swap-traded-names.md)
 - [A coordinator that was cut off shrank the voters to itself and one other](bugs/cluster/bug-a-cut-off-coordinator-shrank-the-voters.md)
 - [A damaged last copy lost the run](bugs/cluster/bug-a-damaged-last-copy-lost-the-run.md)
 - [A deposed coordinator ended its successor's run](bugs/cluster/bug-a-deposed-coordinator-ended-its-successors-run.md)
 - [A deputy's results filled its host's disk](bugs/cluster/bug-a-deputys-results-filled-its-disk.md)
+- [A detached run that did not fit had no `cause`](bugs/cluster/bug-a-detached-run-lost-its-cause.md)
 - [A detached run that saves a state never ended](bugs/cluster/bug-a-detached-save-never-ended.md)
+- [A disk from when a run had one host forked it](bugs/cluster/bug-a-disk-of-a-one-host-run-forked-it.md)
 - [A drain that overlapped the loss of a rack took the majority](bugs/cluster/bug-a-drain-beside-a-silent-rack-took-the-majority.md)
 - [A drain of a drained host's old address drained nothing](bugs/cluster/bug-a-drain-by-address-drained-nothing.md)
 - [A drain of the coordinator called the run over](bugs/cluster/bug-a-drain-of-the-coordinator-called-the-run-over.md)
@@ -242,12 +250,15 @@ This page is written by tools/index-journal.
 - [A failed `resume --as-new-run` released its hosts from the old run](bugs/cluster/bug-a-failed-new-run-released-the-old-one.md)
 - [After a failed `resume`, a folder learnt of no new hosts](bugs/cluster/bug-a-failed-resume-stopped-the-hints.md)
 - [While no checkpoint fitted, a host that kept failing kept the run at its start](bugs/cluster/bug-a-failing-host-kept-the-run-at-its-start.md)
+- [An ended run that was freed could not regain its copies](bugs/cluster/bug-a-freed-run-could-not-regain-its-copies.md)
+- [A full cluster expelled a sound host, or lost its majority](bugs/cluster/bug-a-full-cluster-expelled-a-sound-host.md)
 - [A coordinator that one host still heard held up the run](bugs/cluster/bug-a-half-cut-coordinator-held-the-run.md)
 - [A drain or Ctrl-C in the last 100 ms hung the run](bugs/cluster/bug-a-held-worker-finished.md)
 - [A host could not be added again at a new address](bugs/cluster/bug-a-host-could-not-be-added-at-a-new-address.md)
 - [A host that was lost in its drain ended all saving](bugs/cluster/bug-a-host-lost-in-its-drain-ended-saving.md)
 - [A host that was taken back exited with 0](bugs/cluster/bug-a-host-that-was-taken-back-exited-with-0.md)
 - [While checkpoints did not fit, a host that had restarted was never taken back](bugs/cluster/bug-a-host-was-not-taken-back-without-a-checkpoint.md)
+- [`collect` failed beside a host that had returned without room](bugs/cluster/bug-a-host-without-room-disowned-its-saved-records.md)
 - [A late prune removed a pack that a repair had just brought](bugs/cluster/bug-a-late-prune-took-a-repaired-pack.md)
 - [`collect` took a host that had been left out for a second history](bugs/cluster/bug-a-left-out-host-was-called-a-second-history.md)
 - [A local host that was added again stayed drained](bugs/cluster/bug-a-local-host-that-was-added-again-stayed-drained.md)
@@ -258,10 +269,13 @@ This page is written by tools/index-journal.
 - [A manifest called tapes synced after their sync had failed](bugs/cluster/bug-a-manifest-outran-a-failed-sync.md)
 - [A measured run failed for two histories, though only one had saved](bugs/cluster/bug-a-measured-run-failed-for-a-history-that-had-saved-nothing.md)
 - [A member at a drained host's address was ignored](bugs/cluster/bug-a-member-at-a-drained-address-was-ignored.md)
+- [Guests were moved for a burst that was over before they arrived](bugs/cluster/bug-a-move-for-a-burst-that-was-over.md)
 - [A move could take a test's fault away](bugs/cluster/bug-a-move-took-a-tests-fault-away.md)
 - [A host that had moved kept its old rack, or could not come back](bugs/cluster/bug-a-moved-host-kept-its-old-rack.md)
 - [A host that had just moved was refused as its own twin](bugs/cluster/bug-a-moved-host-was-refused-as-its-own-twin.md)
 - [A run failed at a needed host's fifth fault](bugs/cluster/bug-a-needed-host-was-not-awaited.md)
+- [A new run refused its second archive](bugs/cluster/bug-a-new-run-refused-its-second-archive.md)
+- [A pasted space made one rack two](bugs/cluster/bug-a-pasted-space-made-one-rack-two.md)
 - [`hosts add` was refused because another host was paused](bugs/cluster/bug-a-paused-host-made-an-addition-fail.md)
 - [A power cut forgot a drain](bugs/cluster/bug-a-power-cut-forgot-a-drain.md)
 - [A power cut made a results folder forget the added hosts](bugs/cluster/bug-a-power-cut-lost-the-added-hosts.md)
@@ -278,11 +292,16 @@ This page is written by tools/index-journal.
 - [A restarted coordinator drained itself for ever](bugs/cluster/bug-a-restarted-coordinator-drained-itself-for-ever.md)
 - [A `resume` lost to the coordinator that it had stopped](bugs/cluster/bug-a-resume-lost-to-the-coordinator-that-it-stopped.md)
 - [A `resume` was outbid by the recovery that it had caused](bugs/cluster/bug-a-resume-was-outbid-by-a-recovery.md)
+- [A run from a state had one file for both copies](bugs/cluster/bug-a-run-from-a-state-had-one-file-for-both-copies.md)
 - [A detached run that did not fit tried for minutes, and said only `recovering`](bugs/cluster/bug-a-run-waited-for-room-in-silence.md)
+- [A saved state was open to all users](bugs/cluster/bug-a-saved-state-was-open-to-all-users.md)
 - [A whole `collect` kept the failure of an earlier one](bugs/cluster/bug-a-second-collect-kept-a-false-loss.md)
+- [A second `discard` called the run going](bugs/cluster/bug-a-second-discard-called-the-run-going.md)
 - [After two replays in a row, a run could stand still for ever](bugs/cluster/bug-a-second-stand-in-held-back-its-clocks.md)
 - [Shutting a whole cluster down left its run on two votes](bugs/cluster/bug-a-shutdown-left-a-run-on-two-votes.md)
 - [`--run ID/` wrecked a live run](bugs/cluster/bug-a-slash-after-an-id-wrecked-the-run.md)
+- [A slow host at the start led to a plan that was ten times slower](bugs/cluster/bug-a-slow-host-at-the-start-split-sites.md)
+- [A slower host kept a busy site](bugs/cluster/bug-a-slower-host-kept-a-busy-site.md)
 - [A snapshot of one of two hosts elected itself](bugs/cluster/bug-a-snapshot-of-one-of-two-hosts-elected-itself.md)
 - [A staggered restart ended a detached run](bugs/cluster/bug-a-staggered-restart-ended-a-detached-run.md)
 - [A disk that stalled in a join failed a `resume`](bugs/cluster/bug-a-stall-in-a-join-failed-resume.md)
@@ -327,6 +346,7 @@ This page is written by tools/index-journal.
 - [`collect` waited for a silent host once for each large file](bugs/cluster/bug-collect-waits-for-each-file.md)
 - [Commands that were cut short left false states](bugs/cluster/bug-commands-left-stale-states.md)
 - [Commands lost a run whose hosts had changed](bugs/cluster/bug-commands-lost-a-run-whose-hosts-had-changed.md)
+- [Commands missed hosts of an ended run](bugs/cluster/bug-commands-missed-hosts-of-an-ended-run.md)
 - [One recovery left both copies of a pack on neighbours](bugs/cluster/bug-copies-on-neighbours.md)
 - [A core file made the host supply all of a program's shared memory](bugs/cluster/bug-core-file-fills-host.md)
 - [A host that was cut off from one peer lost its vote](bugs/cluster/bug-cut-off-host-loses-its-vote.md)
@@ -343,9 +363,11 @@ This page is written by tools/index-journal.
 - [A `resume` that failed could say that less was saved than its folder showed](bugs/cluster/bug-failed-resume-shows-more-than-is-saved.md)
 - [A failed `resume` left a false `copies`, and a killed one its folders](bugs/cluster/bug-failed-resumes-left-claims-and-folders.md)
 - [Four seeds of the storm failed](bugs/cluster/bug-four-seeds-of-the-storm-still-fail.md)
+- [Frequent checkpoints put off a move for ever](bugs/cluster/bug-frequent-checkpoints-put-off-a-move.md)
 - [Generated code under `cpu: free` got the host's random numbers](bugs/cluster/bug-generated-code-saw-the-host.md)
 - [Guests were moved for speed as their run ended](bugs/cluster/bug-guests-moved-for-speed-as-the-run-ended.md)
 - [Guests stayed on the spares](bugs/cluster/bug-guests-stayed-on-spares.md)
+- [Guests were moved for room that nobody lacked, or on one look](bugs/cluster/bug-guests-were-moved-for-nothing.md)
 - [A crash while a host was replaced could cost a majority](bugs/cluster/bug-half-replaced-host-costs-a-majority.md)
 - [`resume` and `collect` changed files that were hard links of results](bugs/cluster/bug-hard-links-changed-with-results.md)
 - [Ordinary settings of a host's memory failed a run, and the message blamed others](bugs/cluster/bug-hosts-address-settings-were-refused.md)
@@ -372,6 +394,7 @@ This page is written by tools/index-journal.
 - [A detached run stood still, though a command had found its moved hosts](bugs/cluster/bug-moved-hosts-were-not-told-of-each-other.md)
 - [Upgraded agents left a detached run that no build could resume](bugs/cluster/bug-new-agents-rewrote-an-old-builds-votes.md)
 - [One host whose workers kept dying used up the run's tries](bugs/cluster/bug-one-bad-host-used-up-the-tries.md)
+- [One shared folder counted as two archives](bugs/cluster/bug-one-folder-counted-as-two-archives.md)
 - [`attach` called something saved that only one host could prove](bugs/cluster/bug-one-hosts-proof-counted-as-two.md)
 - [One lost host filled the survivors' disks in turn, and the run failed for good](bugs/cluster/bug-one-lost-host-fills-the-other-disks.md)
 - [A host with another version of a program could end a recovery](bugs/cluster/bug-one-other-program-ended-a-recovery.md)
@@ -408,6 +431,7 @@ This page is written by tools/index-journal.
 - [One host whose workers always stalled held the run for ever longer](bugs/cluster/bug-stalling-host-held-the-run.md)
 - [Stop called a running run not running](bugs/cluster/bug-stop-called-a-running-run-not-running.md)
 - [Stop waited for a run that had been resumed](bugs/cluster/bug-stop-waited-for-the-next-term.md)
+- [Summaries said what no longer held](bugs/cluster/bug-summaries-said-what-no-longer-held.md)
 - [The storm's audit blamed `attach` for output that a power loss had taken](bugs/cluster/bug-the-audit-blamed-attach-for-a-power-loss.md)
 - [The storm's audit knew a rotten file by only one of its names](bugs/cluster/bug-the-audit-knew-a-rotten-file-by-one-name.md)
 - [The seeded schedules misjudged three things](bugs/cluster/bug-the-storm-misjudged-three-things.md)
@@ -422,10 +446,16 @@ This page is written by tools/index-journal.
 
 ## bugs/engine
 
+- [A cue from afar let a worker pass its horizon](bugs/engine/bug-a-cue-came-while-the-horizon-was-read.md)
 - [A worker's death was taken for a cut](bugs/engine/bug-a-dead-worker-was-taken-for-a-cut.md)
+- [A far client all but stopped a data centre that was split among hosts](bugs/engine/bug-a-far-client-stopped-a-split-data-centre.md)
 - [A fast plan kept guests on a disk that was filling](bugs/engine/bug-a-fast-plan-kept-a-disk-full.md)
 - [A lost host ran on past its stand-in's feed](bugs/engine/bug-a-lost-host-ran-on-past-its-feed.md)
+- [A short pause of a host lost `when` events](bugs/engine/bug-a-pause-lost-when-events.md)
 - [A released worker ran on an old permit](bugs/engine/bug-a-released-worker-ran-on-an-old-permit.md)
+- [A replay after a failed exit was called different](bugs/engine/bug-a-replay-after-a-failed-exit-was-called-different.md)
+- [A skip let a worker pass its horizon](bugs/engine/bug-a-skip-raised-a-stale-booking.md)
+- [A `when` on a link with background traffic gave each plan its own digest](bugs/engine/bug-a-when-beside-background-gave-each-plan-a-digest.md)
 - [A busy worker was taken for a cut link](bugs/engine/bug-busy-worker-looked-like-a-cut.md)
 - [`core_at` changed the run](bugs/engine/bug-core-at-changed-the-run.md)
 - [A host whose disk hung kept its workers after the run had left it](bugs/engine/bug-hung-disk-keeps-its-workers.md)
@@ -438,21 +468,28 @@ This page is written by tools/index-journal.
 
 ## bugs/files
 
+- [A bracketed folder came empty](bugs/files/bug-a-bracketed-folder-came-empty.md)
 - [A forked child had no faults of its own on mapped files](bugs/files/bug-a-childs-file-faults-were-free.md)
 - [Beside a copy of one disk, nobody took a run over](bugs/files/bug-a-copied-disk-stopped-all-takeovers.md)
 - [A copy that was made in mid-run did not read](bugs/files/bug-a-copy-made-in-mid-run-did-not-read.md)
 - [A failed sync at a run's end was forgotten](bugs/files/bug-a-failed-sync-at-the-end-was-forgotten.md)
+- [A fetch gave up though each block had a sound copy](bugs/files/bug-a-fetch-gave-up-though-each-block-was-sound.md)
 - [A full disk took new names, and fallocate forgot a size](bugs/files/bug-a-full-disk-took-new-names.md)
+- [A guest's link displaced the user's folder](bugs/files/bug-a-guests-link-displaced-the-users-folder.md)
 - [A disk that a `when` or a pick healed stayed stalled](bugs/files/bug-a-healed-disk-stayed-stalled.md)
 - [A hung mount under a large file held a run's ending for good](bugs/files/bug-a-hung-mount-held-the-ending.md)
 - [A kill lost a page that ext4 had zeroed in part](bugs/files/bug-a-kill-lost-a-partly-zeroed-page.md)
+- [A final pack that had lost its end was not mended](bugs/files/bug-a-pack-that-lost-its-end-was-not-mended.md)
+- [A passing error was called a lost file](bugs/files/bug-a-passing-error-was-called-a-lost-file.md)
 - [A folder's read-only second place missed its writes](bugs/files/bug-a-read-only-second-place-missed-writes.md)
 - [A resume without a majority changed the folder's cluster file](bugs/files/bug-a-refused-resume-changed-the-cluster-file.md)
 - [Disks that lost only their last commit took back what was saved](bugs/files/bug-a-rollback-of-one-commit-went-unseen.md)
+- [A run that left less did not fit at its end](bugs/files/bug-a-run-that-left-less-did-not-fit.md)
 - [A synchronous write that ended short was never synced](bugs/files/bug-a-short-synchronous-write-was-not-synced.md)
 - [A slow disk outlasted its `for`](bugs/files/bug-a-slow-disk-outlasted-its-for.md)
 - [A stalled disk held no process](bugs/files/bug-a-stalled-disk-held-no-process.md)
 - [A power loss took an `fallocate` that ext4 had committed](bugs/files/bug-a-synced-fallocate-was-lost.md)
+- [An earlier release's equal files could not be fetched](bugs/files/bug-an-earlier-releases-equal-files-could-not-be-fetched.md)
 - [An old disk and an empty one saved a second history](bugs/files/bug-an-old-disk-and-an-empty-one-saved-a-second-history.md)
 - [Any sync saved other files' names](bugs/files/bug-any-sync-saved-all-names.md)
 - [A call acted before the disk had read its structure](bugs/files/bug-calls-acted-before-their-structures-were-read.md)
@@ -465,11 +502,13 @@ This page is written by tools/index-journal.
 - [A check's command passed a folder that lacked a file](bugs/files/bug-command-judged-a-damaged-folder.md)
 - [An agent's data was open to every user, and it took a folder that another user owned](bugs/files/bug-data-folder-open-to-others.md)
 - [A data folder without hard links failed on large files, and a full one did not name the file](bugs/files/bug-data-folder-without-hard-links.md)
+- [Dead blocks stayed until a guest wrote again](bugs/files/bug-dead-blocks-stayed-until-the-next-write.md)
 - [With a kill to come, deleted files filled the host's disk](bugs/files/bug-deleted-files-filled-the-host.md)
 - [What root did in `/dev` outlived a `kill`](bugs/files/bug-dev-outlived-a-kill.md)
 - [`/dev/shm` had no size](bugs/files/bug-dev-shm-had-no-size.md)
 - [Sectors that were written directly survived as a hole](bugs/files/bug-direct-sectors-survived-as-a-hole.md)
 - [A direct read showed pages that the disk never took](bugs/files/bug-direct-transfers-saw-failed-pages.md)
+- [`discard` called the only copy a spare](bugs/files/bug-discard-called-the-only-copy-a-spare.md)
 - [A disk that failed as the first workers started refused the run](bugs/files/bug-disk-fault-at-the-start-refused-the-run.md)
 - [A change of `clock.drift` bent the waits for the disk and the uplink](bugs/files/bug-drift-bent-the-disk.md)
 - [Early write-back flooded the disk, and waiting for it returned at once](bugs/files/bug-early-write-back-flooded-the-disk.md)
@@ -499,12 +538,14 @@ This page is written by tools/index-journal.
 - [Links in a results folder made commands change files outside it](bugs/files/bug-links-in-results.md)
 - [`mlock` gave `EFAULT` where Linux gives `ENOMEM`](bugs/files/bug-mlock-gave-the-error-of-madvise.md)
 - [A command whose folder was moved wrote into the next one at that path](bugs/files/bug-moved-folder-was-written-by-its-path.md)
+- [Names led out of a received folder](bugs/files/bug-names-led-out-of-a-received-folder.md)
 - [`resume --as-new-run` did not find the old run's large files](bugs/files/bug-new-run-lost-the-sent-files.md)
 - [One disk filled while the cluster had room](bugs/files/bug-one-disk-filled-while-others-had-room.md)
 - [One entry that could not be unpacked lost every guest's files](bugs/files/bug-one-entry-loses-all-files.md)
 - [A missing file was also called an internal error](bugs/files/bug-other-version-was-called-an-internal-error.md)
 - [A folder that was listed in pages lost names](bugs/files/bug-paged-listings-skipped-names.md)
 - [`MADV_POPULATE_*` succeeded in a full `/dev/shm`](bugs/files/bug-populating-hid-a-lack-of-room.md)
+- [A power cut after the end took the final files' parity](bugs/files/bug-power-cut-took-the-final-files-parity.md)
 - [/proc said that the disk was idle](bugs/files/bug-proc-said-the-disk-was-idle.md)
 - [Progress went back after a power cut](bugs/files/bug-progress-went-back-after-a-power-cut.md)
 - [A refused call had changed its file](bugs/files/bug-refused-calls-changed-files.md)
@@ -515,6 +556,7 @@ This page is written by tools/index-journal.
 - [A file that replaced another came back empty](bugs/files/bug-replaced-file-came-back-empty.md)
 - [A working folder that the guest replaced was lost](bugs/files/bug-replaced-working-folder-was-lost.md)
 - [An `ioctl`, AIO and rings did not wait for cold pages](bugs/files/bug-requests-did-not-wait-for-cold-pages.md)
+- [Restored data was refused after `discard`](bugs/files/bug-restored-data-was-refused-after-discard.md)
 - [The results' own files were not synced, and a `collect` that was cut short barred the next](bugs/files/bug-results-not-synced.md)
 - [`resume` trusted what a failed sync had left](bugs/files/bug-resume-trusted-a-failed-sync.md)
 - [Rewritten code missed later writes to its file](bugs/files/bug-rewritten-code-missed-later-writes.md)
@@ -536,6 +578,7 @@ This page is written by tools/index-journal.
 - [Syncs that overlapped or failed lost what ext4 keeps](bugs/files/bug-syncs-forgot-what-they-had-not-saved.md)
 - [The new parts misjudged seven cases](bugs/files/bug-the-new-parts-misjudged-seven-cases.md)
 - [A given file vanished, a populated mapping was no copy, and a failed bind lost data](bugs/files/bug-three-silent-differences.md)
+- [Tidying emptied the saved files where link counts are always 1](bugs/files/bug-tidying-emptied-saved-files.md)
 - [Torn sectors landed in blocks whose freeing was lost](bugs/files/bug-torn-sectors-landed-in-freed-blocks.md)
 - [A read-only file that the disk lacked was skipped](bugs/files/bug-unwritten-read-only-file-was-skipped.md)
 - [A volume began with the wrong files](bugs/files/bug-volume-began-wrongly.md)
@@ -551,6 +594,7 @@ This page is written by tools/index-journal.
 ## bugs/kernel
 
 - [A guest vouched for each of its processes](bugs/kernel/bug-a-guest-vouched-for-its-processes.md)
+- [A recovery moved the end of a run](bugs/kernel/bug-a-recovery-moved-the-end-of-a-run.md)
 - [A relay held any backlog in memory](bugs/kernel/bug-a-relay-held-any-backlog.md)
 - [A sleeping process stayed over its `memory`](bugs/kernel/bug-a-sleeping-process-stayed-over-its-memory.md)
 - [A small guest's mapped files took more of its host than half its memory](bugs/kernel/bug-a-small-guest-took-64-mib-of-cache.md)
@@ -684,6 +728,10 @@ This page is written by tools/index-journal.
 - [A wild store changed another guest in silence](bugs/machine/bug-wild-stores-changed-other-guests.md)
 - [Lazy binding zeroed AVX-512 registers, and crashed on RHEL 10's C library](bugs/machine/bug-xrstor-and-the-loader-disagreed.md)
 
+## bugs/memory
+
+- [A restored fork got its parent's page](bugs/memory/bug-a-restored-fork-got-its-parents-page.md)
+
 ## bugs/network
 
 - [A `when` on a link made a run on five hosts up to 300 times slower](bugs/network/bug-a-cued-link-took-the-lookahead.md)
@@ -757,11 +805,13 @@ This page is written by tools/index-journal.
 
 - [A broken line lingered in a hash](bugs/records/bug-a-broken-line-lingered-in-a-hash.md)
 - [A command outlived a crash, and was listed when it had not run](bugs/records/bug-a-command-outlived-a-crash-in-a-pause.md)
+- [A damaged tape wrote off an archive](bugs/records/bug-a-damaged-tape-wrote-off-an-archive.md)
 - [A link's use in the last interval was too low, and its `ecn` was not kept](bugs/records/bug-a-links-last-interval-and-its-ecn.md)
 - [A name moved while another kill still held its guest](bugs/records/bug-a-name-moved-while-another-kill-held-its-guest.md)
 - [A new run from time 0 forgot the logs that were left](bugs/records/bug-a-new-run-from-time-0-forgot-the-logs.md)
 - [A sliver of an interval showed a link as full](bugs/records/bug-a-sliver-of-an-interval-filled-a-link.md)
 - [With `cpu: measured`, a slow results disk dropped records](bugs/records/bug-a-slow-results-disk-dropped-records.md)
+- [A study's plot joined seeds with a line](bugs/records/bug-a-studys-plot-joined-seeds.md)
 - [The summary had the noise of a sum, and a check that of a mean](bugs/records/bug-a-summary-had-the-noise-of-a-sum.md)
 - [AIO ignored `RWF_APPEND`, so records overwrote each other](bugs/records/bug-aio-ignored-rwf-append.md)
 - [An addition was reported before the folder knew of it](bugs/records/bug-an-addition-was-reported-before-the-folder-knew.md)
@@ -863,14 +913,17 @@ This page is written by tools/index-journal.
 
 ## bugs/study
 
+- [A moved study called another study's hosts](bugs/study/bug-a-moved-study-called-anothers-hosts.md)
 - [A study kept runs whose sync had failed, and removed sound ones](bugs/study/bug-a-study-kept-runs-whose-sync-failed.md)
 - [A study of a Compose file mixed two builds of an image](bugs/study/bug-a-study-mixed-two-builds-of-an-image.md)
 - [A study that was moved with its scenario was refused](bugs/study/bug-a-study-that-moved-with-its-scenario-was-refused.md)
 - [A study's logs showed guests' output to every user](bugs/study/bug-a-studys-logs-were-public.md)
 - [A study's replaced runs kept their agents from exiting with 0](bugs/study/bug-a-studys-replaced-runs-held-their-hosts.md)
 - [A study's run was called completed before it was synced](bugs/study/bug-a-studys-run-completed-before-its-sync.md)
+- [A warm-up stayed on the hosts for good](bugs/study/bug-a-warm-up-stayed-on-the-hosts.md)
 - [Added runs spoke for the whole study](bugs/study/bug-added-runs-spoke-for-a-study.md)
 - [An addition to a study changed the hosts of its waiting runs](bugs/study/bug-addition-changed-the-hosts-of-waiting-runs.md)
+- [`discard` of a study took other runs](bugs/study/bug-discard-of-a-study-took-other-runs.md)
 - [Transfers that began on the same nanosecond still lost other segments than Linux's](bugs/study/bug-equal-starts-still-lost-other-segments.md)
 - [The example of a cut-off etcd leader, and its test, assumed one round of election](bugs/study/bug-etcd-test-assumes-one-round.md)
 - [Failed runs did not come first in a study without checks](bugs/study/bug-failed-runs-were-not-first.md)
@@ -916,6 +969,7 @@ This page is written by tools/index-journal.
 - [Tests shared the folder that pytest was started in](bugs/tests/bug-tests-shared-the-folder-they-were-started-in.md)
 - [Tests failed, or passed without their fault, when a run ended before it](bugs/tests/bug-tests-whose-runs-end-before-the-fault.md)
 - [The end-to-end tests failed on Debian 13](bugs/tests/bug-the-end-to-end-tests-failed-on-debian-13.md)
+- [The storm expected a hint from an `add` that had not returned](bugs/tests/bug-the-storm-expected-a-hint-from-an-unfinished-add.md)
 - [Two comparisons with Linux passed by luck](bugs/tests/bug-two-comparisons-with-linux-passed-by-luck.md)
 
 ## bugs/verdict
