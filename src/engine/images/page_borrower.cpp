@@ -65,10 +65,6 @@ blocks::HeldBlock PageBorrower::share(const uint8_t* page) {
 
 std::optional<PageBorrower::Loan> PageBorrower::borrow(const uint8_t* page, const ChunkHash& hash) {
   std::optional<Loan> loan;
-  static const bool off = getenv("NO_BORROW");
-  if (off) {
-    return loan;
-  }
   if (page == next_page_ && (loan = borrow_shifted(page, shift_))) {
     return loan;
   }

@@ -96,8 +96,7 @@ Duration CoreScheduler::note_delay(LocalIndex worker, WallTime now, Duration del
 void CoreScheduler::note_loss(LocalIndex worker, WallTime now, Duration loss) {
   constexpr Duration kShortestShunning = 16ms, kLongestShunning = 2s;
   constexpr int kGrowth = 4;
-  static const bool off = getenv("NO_SHUN");
-  if (off || loss <= kLeastLoss || !may_give_seat(worker)) {
+  if (loss <= kLeastLoss || !may_give_seat(worker)) {
     return;
   }
   Shunning& shunning = cores_.shunning[places_[worker].seat];
