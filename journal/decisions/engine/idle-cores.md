@@ -119,3 +119,4 @@ We had timed the mesh only with `--placement auto`, and mostly its start. A plai
 
 The runs that were stopped sooner have more of the slow start in them. Keeping step was only 3 to 7% of their path, and the guests' programs 61 to 66%. So we infer that more workers make the programs themselves slower, through colder caches or shared physical cores.
 The width of a dealt plan follows from each host's own guests, so two hosts in one memory get more workers together than one host would. Sizing it for all of them is the next thing to try. We found this too late to time such a change on Ceph, which gains from the width.
+[It was mended later](what-0.16.0-had-lost.md).
