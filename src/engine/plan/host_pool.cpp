@@ -75,11 +75,15 @@ HostPool::HostPool(const scenario::Scenario& scenario, const PlanRequest& reques
   });
 }
 
-size_t HostPool::straggler_count() const {
+std::vector<uint32_t> HostPool::stragglers() const {
   std::vector<double> speeds(size());
   std::ranges::transform(by_preference_, speeds.begin(), [&](uint32_t host) { return request_.hosts[host].speed; });
   std::ranges::sort(speeds);
-  return std::ranges::lower_bound(speeds, speeds[size() / 2] * kSpeedOfAStraggler) - speeds.begin();
+  std::vector<uint32_t> stragglers;
+  std::ranges::copy_if(by_preference_, std::back_inserter(stragglers), [&](uint32_t host) {
+    return request_.hosts[host].speed < speeds[size() / 2] * kSpeedOfAStraggler;
+  });
+  return stragglers;
 }
 
 std::optional<uint32_t> HostPool::pin_of(const scenario::Guest& guest) const {

@@ -37,7 +37,7 @@ class HostPool {
   // Those that a guest is pinned to.
   [[nodiscard]] size_t pinned_count() const { return pinned_count_; }
   // Those that are far slower than most.
-  [[nodiscard]] size_t straggler_count() const;
+  [[nodiscard]] std::vector<uint32_t> stragglers() const;
   // None if the guest names no host, or one that has no cores.
   [[nodiscard]] std::optional<uint32_t> pin_of(const scenario::Guest& guest) const;
 

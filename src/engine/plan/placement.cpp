@@ -304,10 +304,15 @@ class GuestPlacer {
     return counts;
   }
 
-  // All the hosts; or, when guests are being moved, all but the stragglers.
+  // All the hosts; or, when guests are being moved, all but the stragglers. One that has been emptied stays so, since
+  // guests that are light enough for it now may be the next to be busy.
   [[nodiscard]] std::set<size_t> counts_to_spread_on(size_t most) const {
-    const size_t stragglers = request_.guest_load.empty() ? 0 : pool_.straggler_count();
-    return {most, std::clamp(pool_.size() - stragglers, pool_.pinned_count(), most)};
+    const std::vector<uint32_t> stragglers = request_.guest_load.empty() ? std::vector<uint32_t>{} : pool_.stragglers();
+    const size_t sound = std::clamp(pool_.size() - stragglers.size(), pool_.pinned_count(), most);
+    const auto is_emptied = [&](uint32_t host) {
+      return !request_.present.empty() && std::ranges::count(request_.present, host, &SeatedWorker::host) == 0;
+    };
+    return {std::ranges::any_of(stragglers, is_emptied) ? sound : most, sound};
   }
 
   [[nodiscard]] Seating seat_pinned_guests(const std::vector<ChosenHost>& hosts) const {

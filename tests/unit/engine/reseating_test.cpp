@@ -71,6 +71,18 @@ TEST_F(Reseating, MovesOnlyTheGuestsOfAHostThatGoesAndAboutAsManyWhenItReturns) 
   EXPECT_GE(guests_on(3), share * 3 / 4);
 }
 
+TEST_F(Reseating, GivesAnEmptiedStragglerNoGuestsUntilItHasRecovered) {
+  request_.hosts.resize(4);
+  request_.present.clear();
+  request_.hosts[3].cores = 0;
+  replan();
+  request_.hosts[3] = {.cores = 4, .machine = 3, .speed = 0.45};
+  EXPECT_EQ(replan(), 0U);
+  request_.hosts[3].speed = 1;
+  replan();
+  EXPECT_GT(guests_on(3), 0U);
+}
+
 TEST_F(Reseating, TakesFromASlowHostWhatItCannotDo) {
   const size_t share = guests_on(3);
   request_.hosts[3].speed = 0.5;

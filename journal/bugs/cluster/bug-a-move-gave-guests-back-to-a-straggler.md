@@ -1,0 +1,9 @@
+# A move gave guests back to a host that was still slow
+
+**Found by** a developer, who slowed one of 40 real hosts to a third under corvid-store. The first move emptied that host. The second was made for another host, and gave the slow one a site again, which later held the whole run back.
+
+**The cause,** as we infer it from the balancer's readings. With `spread`, a plan on all hosts competed with one on the sound hosts, and a site that was idle just then fitted on the slow host.
+
+**The fix.** While an emptied straggler is still slow, only the plan on the sound hosts is made, unless the guests need its room. The test is `Reseating.GivesAnEmptiedStragglerNoGuestsUntilItHasRecovered`.
+
+**Cost.** Where guests divide finely, such a host's remaining speed goes unused. That is under half of one host.
