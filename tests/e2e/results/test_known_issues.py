@@ -6,8 +6,10 @@ import subprocess
 import sys
 
 from support.harness import ROOT
+from support.open_cases import CASES_OF
 
 TESTS_OF = {
+    **{issue: ["the_case_is_right"] for issue in CASES_OF},
     "Hard links": ["the_hosts_hard_links_are_one_file"],
     "An uncovered append": ["it_uncovers_an_append_that_reached_the_disk_without_its_size"],
     "Wild pointers": ["a_wild_store_to_the_workers_data_faults"],
