@@ -10,6 +10,11 @@ from support.open_cases import CASES_OF
 
 TESTS_OF = {
     **{issue: ["the_case_is_right"] for issue in CASES_OF},
+    "An undone overwrite": ["an_overwrite_that_a_kill_undid_does_not_hide_the_new_images_file"],
+    "Shared memory": ["shared_memory_counts_against_the_limit"],
+    "The journal's own commits": ["a_stalled_disk_holds_up_a_program_that_never_syncs"],
+    "Randomness": ["rdrand_follows_the_seed_in_a_measured_guest"],
+    "A start that starts nothing": ["a_kill_that_ends_inside_a_crash_starts_nothing"],
     "Hard links": ["the_hosts_hard_links_are_one_file"],
     "An uncovered append": ["it_uncovers_an_append_that_reached_the_disk_without_its_size"],
     "Wild pointers": ["a_wild_store_to_the_workers_data_faults"],
