@@ -86,6 +86,7 @@ This page is written by tools/index-journal.
 - [The missing time of a store on real hosts](decisions/engine/the-missing-time.md)
 - [How many workers a small host gets](decisions/engine/turns-and-caches.md)
 - [How the workers of one host wait for each other](decisions/engine/waiting-for-each-other.md)
+- [What 0.16.0 had lost on one machine](decisions/engine/what-0.16.0-had-lost.md)
 - [Where corvid-repair's time goes](decisions/engine/where-corvid-repairs-time-goes.md)
 - [Telling a user where the wall time went](decisions/engine/where-the-wall-time-went.md)
 - [Where corvid-wan spends 32 cores](decisions/engine/where-wan-spends-32-cores.md)
@@ -270,6 +271,7 @@ This page is written by tools/index-journal.
 - [A measured run failed for two histories, though only one had saved](bugs/cluster/bug-a-measured-run-failed-for-a-history-that-had-saved-nothing.md)
 - [A member at a drained host's address was ignored](bugs/cluster/bug-a-member-at-a-drained-address-was-ignored.md)
 - [Guests were moved for a burst that was over before they arrived](bugs/cluster/bug-a-move-for-a-burst-that-was-over.md)
+- [A move gave guests back to a host that was still slow](bugs/cluster/bug-a-move-gave-guests-back-to-a-straggler.md)
 - [A move could take a test's fault away](bugs/cluster/bug-a-move-took-a-tests-fault-away.md)
 - [A host that had moved kept its old rack, or could not come back](bugs/cluster/bug-a-moved-host-kept-its-old-rack.md)
 - [A host that had just moved was refused as its own twin](bugs/cluster/bug-a-moved-host-was-refused-as-its-own-twin.md)
