@@ -14,6 +14,7 @@
 #include "cluster/agent/traits.h"
 #include "cluster/detached/departure.h"
 #include "cluster/detached/warden.h"
+#include "scenario/rack_name.h"
 
 namespace simclock::cli {
 namespace {

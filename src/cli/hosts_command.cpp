@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cluster/detached/host_change.h"
+#include "scenario/rack_name.h"
 
 namespace simclock::cli {
 

@@ -3,56 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
-#include <functional>
 
-#include "base/utf8.h"
 #include "scenario/document/document.h"
 #include "scenario/document/input_file.h"
 #include "scenario/limits.h"
+#include "scenario/rack_name.h"
 #include "scenario/units.h"
 
 namespace simclock::scenario {
-namespace {
-
-// Those of Unicode that show as nothing or as a space, and the second spellings that pasted text tends to have.
-bool is_deceptive(uint32_t letter) {
-  static constexpr auto kRanges =
-      std::to_array<std::pair<uint32_t, uint32_t>>({// Controls, the no-break space and the soft hyphen.
-                                                    {0x0, 0x1f},
-                                                    {0x7f, 0xa0},
-                                                    {0xad, 0xad},
-                                                    // Accents apart from their letters.
-                                                    {0x300, 0x36f},
-                                                    {0x3099, 0x309a},
-                                                    // A typesetter's spaces, dashes, quotes and marks.
-                                                    {0x2000, 0x206f},
-                                                    {0x2212, 0x2212},
-                                                    // Ligatures, and small and wide forms of ASCII.
-                                                    {0xfb00, 0xfb06},
-                                                    {0xfe50, 0xfe6b},
-                                                    {0xff00, 0xff5e},
-                                                    // Other scripts' spaces, fillers and marks that have no shape.
-                                                    {0x61c, 0x61c},
-                                                    {0x115f, 0x1160},
-                                                    {0x1680, 0x1680},
-                                                    {0x17b4, 0x17b5},
-                                                    {0x180b, 0x180f},
-                                                    {0x2800, 0x2800},
-                                                    {0x3000, 0x3000},
-                                                    {0x3164, 0x3164},
-                                                    {0xfe00, 0xfe0f},
-                                                    {0xfeff, 0xfeff},
-                                                    {0xffa0, 0xffa0},
-                                                    {0xfff0, 0xffff},
-                                                    {0x1bca0, 0x1bca3},
-                                                    {0x1d173, 0x1d17a},
-                                                    {0xe0000, 0xe0fff}});
-  return std::ranges::any_of(kRanges,
-                             [&](const auto& range) { return range.first <= letter && letter <= range.second; });
-}
-
-}  // namespace
 
 std::string HostAddress::text() const {
   return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port) : fmt::format("[{}]:{}", host, port);
@@ -68,20 +26,6 @@ HostAddress parse_host_address(std::string_view text) {
     throw InputError(fmt::format("'{}' is not an address: write HOST:PORT, such as rack1-a:7400", text));
   }
   return {std::string(host), static_cast<uint16_t>(parse_integer(text.substr(colon + 1), 0, UINT16_MAX))};
-}
-
-std::string parse_rack_name(std::string_view text) {
-  constexpr size_t kLongest = 255;
-  std::string shown =
-      rewritten(text, std::not_fn(is_deceptive), [](uint8_t byte) { return fmt::format("\\x{:02x}", byte); });
-  if (shown != text || text.size() > kLongest || text.starts_with(' ') || text.ends_with(' ') ||
-      text.find("  ") != std::string_view::npos) {
-    throw InputError(fmt::format(
-        "a name has at most {} bytes, no invisible or look-alike characters, and only single spaces between its words, "
-        "so '{}' cannot name a rack",
-        kLongest, shown));
-  }
-  return shown;
 }
 
 ClusterFile load_cluster_file(const std::filesystem::path& file) {

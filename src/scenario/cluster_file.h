@@ -23,10 +23,6 @@ struct HostAddress {
 // HOST:PORT or [IPV6]:PORT. Port 0 is allowed, for listening. Throws InputError.
 HostAddress parse_host_address(std::string_view text);
 
-// Refuses a name that may look just like another, since it would make one rack into two. Empty is no rack.
-// Throws InputError.
-std::string parse_rack_name(std::string_view text);
-
 inline constexpr uint32_t kLeastCopies = 2;
 inline constexpr uint32_t kMostCopies = 3;
 

@@ -6,6 +6,7 @@
 
 #include "cluster/agent/machine.h"
 #include "cluster/agent/traits.h"
+#include "scenario/rack_name.h"
 
 namespace simclock::study {
 namespace {
@@ -77,7 +78,7 @@ void StudyHosts::hear(StudyHost& host, const cluster::Contact& contact) {
                address_book_.addresses[&host - hosts_.data()].text());
   }
   host.named_rack = listed.named_rack;
-  host.rack = listed.rack();
+  host.rack = scenario::looks_of_rack(listed.rack());
   host.is_up = true;
   host.difference = cluster::compare_traits(contact.facts.traits, traits_);
   host.instance = contact.facts.instance;

@@ -16,7 +16,7 @@ struct StudyHost {
   cluster::Capacity capacity;  // Its share of its machine's. It has no cores until it has answered.
   uint64_t instance = 0;
   std::string named_rack;  // By the cluster file, for the first agent that answers.
-  std::string rack;        // Empty if it is not sure.
+  std::string rack;        // As looks_of_rack gives it. Empty if it is not sure.
   bool is_up = false;
   std::string problem;                    // If it is not.
   std::optional<std::string> difference;  // From the hosts that run the guests. It can still be a spare.

@@ -8,6 +8,8 @@
 
 **Fix.** All three use `parse_rack_name`. It refuses stray spaces, characters with no shape, and the second spellings that pasted text has, and shows their bytes.
 
+[A later fix](bug-ordinary-names-of-racks-were-refused.md) takes most such names for one rack instead.
+
 **Not taken.** Trimming names, which guesses at what was meant. Allowing only ASCII, which would refuse names in other scripts that work today.
 
 **Tests.** The cluster file's test in `document_test.cpp`, and `test_an_odd_name_for_a_rack_is_refused`.

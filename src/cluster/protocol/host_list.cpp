@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "cluster/protocol/vote.h"
+#include "scenario/rack_name.h"
 
 namespace simclock::cluster {
 
@@ -77,13 +78,14 @@ std::vector<std::string> find_weak_spots(const HostList& list, uint32_t copies) 
   std::map<std::string, Hosts> racks;
   for (HostId host = 0; host < hosts; ++host) {
     all[host] = kAnyDisk;
-    racks[list.hosts[host].rack()].insert(host);
+    racks[scenario::looks_of_rack(list.hosts[host].rack())].insert(host);
     if (list.has_racks && list.hosts[host].rack().empty()) {
       lines.push_back(describe_unsure_rack(host, list.hosts[host].address));
     }
   }
   racks.erase("");
-  for (const auto& [rack, its] : racks) {
+  for (const auto& [looks, its] : racks) {
+    const std::string& rack = list.hosts[*its.begin()].rack();
     Electorate others = all;
     std::ranges::for_each(its, [&](HostId host) { others.erase(host); });
     if (others.empty()) {

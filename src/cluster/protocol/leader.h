@@ -36,13 +36,13 @@ class Leader {
 
   // Before each on_connected, unless neither holds. See HostStanding.
   void describe(HostId host, const std::string& rack, bool is_unlike) {
-    roster_.of(host).rack = rack;
+    roster_.put_in_rack(host, rack);
     roster_.of(host).is_unlike = is_unlike;
   }
   void expect_racks() { roster_.expect_racks(); }
   // Of a host that is connected. Call it only while the driver is settled.
   void move_to_rack(HostId host, const std::string& rack) {
-    roster_.of(host).rack = rack;
+    roster_.put_in_rack(host, rack);
     driver_.value().place_copies_anew(now_);
   }
   // `vote` is what the host had on its disk when it was reached.

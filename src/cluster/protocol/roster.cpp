@@ -1,4 +1,5 @@
 #include "cluster/protocol/roster.h"
+#include "scenario/rack_name.h"
 
 #include <fmt/format.h>
 
@@ -22,6 +23,10 @@ Hosts Roster::where(const std::function<bool(const HostStanding&)>& holds) const
     }
   }
   return hosts;
+}
+
+void Roster::put_in_rack(HostId host, const std::string& rack) {
+  of(host).rack = racks_by_looks_.try_emplace(scenario::looks_of_rack(rack), rack).first->second;
 }
 
 void Roster::connect(HostId host, uint32_t machine, WallTime now) {

@@ -59,6 +59,8 @@ class Roster {
   [[nodiscard]] const StockBook& stocks() const { return stocks_; }
   // Of a host that has been connected.
   [[nodiscard]] uint32_t machine_of(HostId host) const { return of(host).machine; }
+  // Hosts whose racks' names look alike all get the first such name.
+  void put_in_rack(HostId host, const std::string& rack);
   // From then on, a host without a sure rack may be in any.
   void expect_racks() { has_racks_ = true; }
   [[nodiscard]] bool has_racks() const { return has_racks_; }
@@ -75,6 +77,7 @@ class Roster {
 
   Duration host_timeout_;
   bool has_racks_ = false;
+  std::map<std::string, std::string> racks_by_looks_;
   Hosts connected_;
   std::map<HostId, HostStanding> standings_;
   std::optional<Instant> bars_lifted_at_;

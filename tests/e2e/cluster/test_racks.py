@@ -60,6 +60,18 @@ def test_copies_lie_in_two_racks_wherever_those_are_in_the_list(simclock, make_r
     assert run.summary["recoveries"][-1]["resumed_from_ns"] == 2e9
 
 
+def test_names_that_look_alike_are_one_rack(simclock, make_rig):
+    """Were they three, host0's copies would be with host1."""
+    rig = make_rig(3)
+    start_anew(rig, 1, "\u0430 \u2013 \uff11\u00a0")
+    racks = ["a - 1", "", "b"]
+    with simclock.held_at(1) as gate:
+        run = rig.start(TICKERS, cluster=rig.cluster_file(rig.hosts, racks=racks), checkpoint_every="100ms")
+        run_to(run, gate, 1)
+        assert all(2 in hosts for hosts in holders(map(rig.data, rig.hosts)))
+    assert "there is no majority without the hosts of rack a - 1" in run.wait().said
+
+
 def start_anew(rig, host, rack, wipes=False):
     rig.kill_agent(host)
     if wipes:
@@ -111,7 +123,7 @@ def test_another_spelling_of_an_address_is_no_move_to_another_rack(simclock, mak
         assert "its disk is in rack b" in rig.resume(run.dir, cluster=cluster).wait(status=2).said
 
 
-@pytest.mark.parametrize("name", ["a ", "a\nb", "z" * 256, "a\u00a0"], ids=["space", "newline", "long", "pasted"])
+@pytest.mark.parametrize("name", ["a ", "a\nb", "z" * 256, "\u00a0"], ids=["space", "newline", "long", "blank"])
 def test_an_odd_name_for_a_rack_is_refused(simclock, name):
     options = dict(listen="127.0.0.1:0", data=simclock.fresh_path("data"), key_file="none", rack=name)
     assert "--rack: a name has" in simclock("agent", status=2, **options).stderr
