@@ -113,7 +113,10 @@ bool FileStore::holds(const StoredFile& file) {
 
 bool FileStore::holds_final_file(const StoredFile& file, const std::function<void()>& on_progress) {
   const fs::path path = path_inside(folder_, file.name);
-  return stamp_of(path) && read_and_renew_parity(folder_, file.name, file.length, [&](const OnData& on_data) {
+  // Readers look for its table at its end, so more bytes spoil it too.
+  const auto stamp = stamp_of(path);
+  return stamp && stamp->size == file.length &&
+         read_and_renew_parity(folder_, file.name, file.length, [&](const OnData& on_data) {
            StreamHash checksum;
            read_copy(path, 0, file.length, [&](ByteView chunk) {
              on_data(checksum.length(), chunk);

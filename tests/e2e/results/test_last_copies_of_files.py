@@ -114,6 +114,16 @@ def test_a_last_copy_that_has_lost_its_end_is_mended(simclock, make_rig, lost):
         assert {file.name: file.read_bytes() for file in final_files(rig, host)} == whole
 
 
+def test_a_copy_with_bytes_past_its_end_does_not_count_and_is_made_again(simclock, make_rig):
+    rig = make_rig(2)
+    run = rig.start(SCENARIO, host_timeout="60s").wait()
+    cut_ends(final_files(rig, 1), -4096)
+    assert "only host0 still has a copy" in rig.collect(run.dir).wait().said
+    rig.resume(simclock.fresh_path("again"), run=run.summary["run"]).wait()
+    shutil.rmtree(final_files(rig, 0)[0].parent)
+    assert fetched(rig, run) == DATA
+
+
 def test_a_local_host_s_copy_that_has_lost_its_end_is_mended(simclock, tmp_path):
     run = simclock.run(SCENARIO)
     cut_ends(live_glob(run.dir, "agents/*/runs/*/files/*/*"), 100)
