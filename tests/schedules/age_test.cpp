@@ -1,5 +1,6 @@
 // A run's age costs nothing: what a takeover and `attach` read, how many files the hosts keep, and who counts.
 
+#include "cluster/detached/detaching.h"
 #include "cluster/detached/freeing.h"
 #include "cluster/detached/warden.h"
 #include "schedules/operating.h"
@@ -348,6 +349,79 @@ TEST(Age, ANewRunIsGatheredInEachArchiveOfTheOldOne) {
     });
     EXPECT_GE(schedule.finish(command).saved_until_ns, last.saved_until_ns) << command.summary.reason;
     EXPECT_EQ(summary_on(archives.other).run, last.run);
+  });
+}
+
+// Returns the new run's id, once it has saved more than `beyond_ns`.
+std::string go_on_as_new_run(Schedule& schedule, Machine& desk, int64_t beyond_ns) {
+  schedule.audit.follows_hosts = false;
+  schedule.audit.may_fork = true;
+  Command& resume = schedule.start_command(
+      &desk, [](const Invocation& invocation) { return resume_run(invocation, {.as_new_run = true}); });
+  EXPECT_TRUE(schedule.run_until([&] { return resume.summary.saved_until_ns > beyond_ns; })) << resume.summary.reason;
+  ++resume.interrupts;
+  return schedule.finish(resume).run;
+}
+
+const Summary& collect_as(Schedule& schedule, Machine& desk, const std::string& run) {
+  return schedule.finish(
+      schedule.start_command(&desk, [&](const Invocation& invocation) { return collect_run(invocation, run); }));
+}
+
+TEST(Age, ANewRunIsGatheredInACopyOfAnArchiveThatHasNoId) {
+  for_each_seed(2, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    last_long(schedule);
+    schedule.guests.repeat = seed % 2 == 0;
+    const Archives archives = free_into_two(schedule);
+    ASSERT_EQ(schedule.finish(stop(schedule)).reason, "");
+    schedule.finish(schedule.start_command(&archives.other, [](const Invocation& invocation) {
+      std::filesystem::remove(invocation.results / "records/archive-id");
+      return Summary{.status = "done"};
+    }));
+    const int64_t before = to_ns(schedule.ledger().saved_until);
+    const Summary& collected = collect_as(schedule, archives.other, go_on_as_new_run(schedule, archives.one, before));
+    EXPECT_GT(collected.saved_until_ns, before) << collected.reason;
+  });
+}
+
+TEST(Age, AnArchiveWithAnotherHistoryThanANewRunsKeepsItsOwnId) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    last_long(schedule);
+    schedule.guests.repeat = false;
+    const Archives archives = free_into_two(schedule);
+    schedule.finish(schedule.collect(&archives.one));
+    const std::array snapshots{schedule.hosts[0]->disk.back_up(), schedule.hosts[1]->disk.back_up(),
+                               schedule.hosts[2]->disk.back_up()};
+    schedule.run_for(5s);
+    const int64_t ahead = schedule.finish(schedule.collect(&archives.other)).saved_until_ns;
+    schedule.audit.follows_hosts = false;
+    schedule.audit.may_fork = true;
+    for (const HostId host : {0, 1, 2}) {
+      schedule.roll_back(host, snapshots[host]);
+    }
+    for (const HostId host : {0, 1, 2}) {
+      schedule.start_agent(host);
+    }
+    schedule.run_for(500ms);
+    ASSERT_EQ(schedule.finish(stop(schedule)).reason, "");
+    const std::string run = go_on_as_new_run(schedule, archives.one, ahead);
+    EXPECT_THAT(collect_as(schedule, archives.other, run).reason, HasSubstr("holds another run"));
+    EXPECT_EQ(summary_on(archives.other).run, kRun);
+  });
+}
+
+TEST(Age, AnEndedRunIsNotLeftToItsHostsForHavingItsCopiesMade) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    last_long(schedule);
+    Machine& desk = free_into_two(schedule).one;
+    schedule.guests.time_for_interval = 1ms;
+    schedule.expect_saved_to_the_end(attach(schedule, &desk));
+    schedule.expect_saved_to_the_end(schedule.start_command(&desk, [](const Invocation& invocation) {
+      return detach_run(invocation, [](const Invocation& given) { return resume_run(given, {}); });
+    }));
   });
 }
 

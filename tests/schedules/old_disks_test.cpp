@@ -150,6 +150,22 @@ TEST(OldDisks, OneFromWhenTheRunHadOneHostDoesNotForkARunThatDoesNotRepeat) {
   });
 }
 
+TEST(OldDisks, AStoppedRunGoesOnInItsOwnFolderOnceItsOnlyHostHasRestarted) {
+  for_each_seed(3, [](uint64_t) {
+    Schedule schedule(1, 1);
+    make_long(schedule);
+    schedule.guests.repeat = false;
+    Machine& desk = detach(schedule).machine;
+    schedule.run_for(5s);
+    ASSERT_EQ(schedule.finish(stop(schedule)).reason, "");
+    schedule.kill_agent(0);
+    schedule.start_agent(0);
+    schedule.run_for(1s);
+    EXPECT_THAT(schedule.finish(schedule.resume()).reason, HasSubstr("List the run's other hosts"));
+    schedule.expect_completed(schedule.resume(&desk));
+  });
+}
+
 TEST(OldDisks, OneOfTwoBreaksTheTieOnceItHasCaughtUpOrIfItsUserSaysSo) {
   for_each_seed(4, [](uint64_t seed) {
     const bool catches_up = seed % 2 == 0;

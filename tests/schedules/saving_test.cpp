@@ -364,6 +364,40 @@ TEST(Saving, CollectDoesNotCallLostWhatALoneHostNeverSaved) {
   short_of_shown.expect_at_least(3);
 }
 
+TEST(Saving, ANewRunThatDoesNotRepeatGoesOnFromTheHostThatALoneOneLeftBehind) {
+  Tally tried;
+  for_each_seed(16, [&](uint64_t) {
+    Schedule schedule(2, 2);
+    schedule.chance_of_a_trial = 0;
+    schedule.guests.repeat = false;
+    schedule.guests.intervals = 300;
+    schedule.guests.time_for_interval = 500ms;
+    Command& run = schedule.run();
+    await_saving(schedule, 2);
+    schedule.cut(*schedule.hosts[0], *schedule.hosts[1]);
+    const auto is_ahead = [](const Ledger& ledger) { return ledger.shown_until > ledger.saved_until + 300ms; };
+    ASSERT_TRUE(schedule.run_until([&] { return is_ahead(schedule.ledger()); }));
+    const HostId lone = *schedule.ledger().members().begin();
+    const auto others = [&] { return Audit::vote_of(*schedule.hosts[1 - lone]).ledger(); };
+    schedule.crash(run);
+    Command& resume = schedule.resume();
+    if (!schedule.run_until([&] { return is_ahead(others()) && others().members().size() == 1; }, 30s)) {
+      return;
+    }
+    tried += 1;
+    schedule.crash(resume);
+    schedule.kill_agent(lone);
+    schedule.audit.follows_hosts = false;
+    schedule.audit.may_fork = true;
+    schedule.guests.time_for_interval = 1ms;
+    const Summary& last = schedule.finish(schedule.start_command(nullptr, [](const Invocation& invocation) {
+      return resume_run(invocation, {.run = kRun, .as_new_run = true});
+    }));
+    EXPECT_EQ(last.status, "completed") << last.reason;
+  });
+  tried.expect_at_least(3);
+}
+
 // One that is short of room is not kept from the lone host's ledger, so it is a member before it has the logs.
 TEST(Saving, CollectGetsAllThatWasSavedFromAHostThatHasJustReturnedToALoneOne) {
   Tally returned;

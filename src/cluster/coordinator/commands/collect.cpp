@@ -118,15 +118,7 @@ void leave_out_unsaved(Ledger& ledger, const std::vector<Contact>& contacts, Sum
                                    scenario::format_duration(ledger.saved_until.time_since_epoch()), host_names(silent),
                                    silent.size() == 1 ? "has them, and it does not answer"
                                                       : "may have them, and they do not answer"));
-  std::vector<EpochLogs>& epochs = ledger.logs_by_epoch;
-  const auto unsaved = std::ranges::find_if(epochs, [&](const EpochLogs& each) {
-    return each.takes_over_at != kNever && each.takes_over_at >= ledger.saved_until;
-  });
-  ledger.checkpoint.at = unsaved == epochs.end() ? std::min(ledger.checkpoint.at, ledger.shown_until) : unsaved->from;
-  epochs.erase(unsaved, epochs.end());
-  ledger.shown_until = ledger.saved_until;
-  ledger.outcome.reset();
-  ledger.last_commit.reset();  // It was never proposed as it is now, so no run may be founded on it.
+  cut_back_to_saved(ledger);
 }
 
 // Whether a log that none of these hosts gives is gone, and their ledger will go on saying how much was saved.

@@ -305,6 +305,8 @@ void describe_folder(Summary& summary, const ResultsFolder& folder, bool has_fou
 Summary copy_again_from_archive(ResultsFolder& archive, const Invocation& invocation, const Summary& ended) {
   Invocation aside = invocation;
   aside.results = archive.path() / ".copying";
+  // `--detach` must not take this for a run to leave to the hosts.
+  aside.observer.on_commit = aside.observer.on_repaired = [] {};
   records::remove_tree(aside.results);
   const OnExit tidy([&] { remove_scratch(aside.results); });
   ResultsFolder folder(aside.results);

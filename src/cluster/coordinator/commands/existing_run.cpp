@@ -55,10 +55,21 @@ bool is_archive_inherited_by(const std::string& run, const ResultsFolder& folder
     return false;
   }
   Site site = site_of(folder, invocation, summary);
-  site.survey_run();
+  const std::vector<Contact> contacts = site.survey_run();
   const Ledger& ledger = site.ledger();
-  return std::ranges::count(ledger.shelf.archives, archive_id_of(folder.path()), &KeptFolder::folder_id) > 0 &&
-         TapeOrigins(folder.path()).all_precede(ledger) && !find_forgotten_records(ledger, summary);
+  // A copy has no id that the ledger knows if its user has removed that, or if a release up to 0.15.0 made the archive.
+  const bool is_listed =
+      std::ranges::count(ledger.shelf.archives, archive_id_of(folder.path()), &KeptFolder::folder_id) > 0;
+  const bool may_be_copy = ledger.shelf.freed_epoch > 0 && !summary.holds_state;
+  if (!(is_listed || may_be_copy) || !TapeOrigins(folder.path()).all_precede(ledger) ||
+      find_forgotten_records(ledger, summary)) {
+    return false;
+  }
+  // The folder cannot get its old id back, so all that would refuse it later must do so now.
+  const Setup setup = site.fetch_setup(contacts);
+  RecordGatherer gatherer(folder.path(), setup.scenario);
+  gatherer.close();
+  return !gatherer.conflict_with(ledger) && (is_listed || !gatherer.lack_of_freed_records(ledger));
 }
 
 }  // namespace

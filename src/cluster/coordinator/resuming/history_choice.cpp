@@ -54,6 +54,18 @@ std::optional<std::string> pass_over_broken_history(std::map<HostId, Vote>& vote
   return std::nullopt;
 }
 
+void cut_back_to_saved(Ledger& ledger) {
+  std::vector<EpochLogs>& epochs = ledger.logs_by_epoch;
+  const auto unsaved = std::ranges::find_if(epochs, [&](const EpochLogs& each) {
+    return each.takes_over_at != kNever && each.takes_over_at >= ledger.saved_until;
+  });
+  ledger.checkpoint.at = unsaved == epochs.end() ? std::min(ledger.checkpoint.at, ledger.shown_until) : unsaved->from;
+  epochs.erase(unsaved, epochs.end());
+  ledger.shown_until = ledger.saved_until;
+  ledger.outcome.reset();
+  ledger.last_commit.reset();  // It was never proposed as it is now, so it proves no commit.
+}
+
 std::optional<std::string> find_forgotten_records(const Ledger& ledger, const Summary& summary) {
   if (ledger.outcome || (at_ns(summary.saved_until_ns) <= ledger.shown_until && !summary.ended)) {
     return std::nullopt;

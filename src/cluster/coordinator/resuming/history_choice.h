@@ -23,6 +23,9 @@ Ledger choose_saved_ledger(const std::map<HostId, Vote>& votes, const RecordGath
 std::optional<std::string> pass_over_broken_history(std::map<HostId, Vote>& votes,
                                                     const std::vector<Contact>& contacts);
 
+// Takes out what a host has recorded alone. Of the checkpoint, only the instant is then right.
+void cut_back_to_saved(Ledger& ledger);
+
 // Says so if the folder was once told of saved records that the ledger lacks.
 std::optional<std::string> find_forgotten_records(const Ledger& ledger, const Summary& summary);
 

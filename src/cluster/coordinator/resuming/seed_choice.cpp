@@ -62,8 +62,11 @@ bool lack_copies(const std::vector<Contact>& contacts, const Ledger& ledger) {
 void require_second_witness(const Remains& remains, const Ledger& ledger, const Summary& summary) {
   const bool folder_agrees = summary.epoch >= last_proven_commit(ledger).value_or(ledger.version).epoch.number &&
                              !find_forgotten_records(ledger, summary);
+  // A folder hears of no epochs once it has left the run to its host. A later command in it would have noted one.
+  const bool was_left_alone = ledger.custody.holder != Custody::Holder::kCommand && summary.epoch > 0 &&
+                              summary.hosts == 1 && !find_forgotten_records(ledger, summary);
   const bool may_fork_alone = undrained_hosts(ledger.charter).size() == 1 && !remains.address_book.is_local &&
-                              !is_repeatable(remains.setup.scenario) && !ledger.outcome;
+                              !was_left_alone && !is_repeatable(remains.setup.scenario) && !ledger.outcome;
   if (folder_agrees || !(may_fork_alone || rests_on_one_of_two(ledger, votes_of(remains.contacts)))) {
     return;
   }
@@ -161,6 +164,30 @@ CheckpointManifest fetch_manifest(const Remains& remains, const CheckpointId& id
           .files_read = earlier.files_read};
 }
 
+// A host may have accepted a lone one's ledger without its files. It still has the checkpoint from which that one went
+// on, and a new run that cannot repeat goes on from there, if the lone host's logs are not to be had.
+void give_up_what_was_never_saved(const Remains& remains, History& history) {
+  if (history.ledger.shown_until <= history.ledger.saved_until || !find_lost_log(remains, history.ledger)) {
+    return;
+  }
+  Ledger saved = history.ledger;
+  cut_back_to_saved(saved);
+  // Another epoch may have left a checkpoint of that instant, which no later records go on from.
+  uint32_t maker = 0;
+  for (const EpochLogs& each : saved.logs_by_epoch) {
+    maker = each.from < saved.checkpoint.at && !each.logs.empty() ? each.epoch : maker;
+  }
+  const auto version = std::ranges::find(saved.ancestors, maker, [](const Version& each) { return each.epoch.number; });
+  if (maker == 0 || version == saved.ancestors.end() || saved.shelf.freed_epoch > saved.logs_by_epoch.back().epoch ||
+      find_lost_log(remains, saved)) {
+    return;
+  }
+  saved.checkpoint.epoch = version->epoch;
+  saved.committed = saved.standing();
+  history.manifest = fetch_manifest(remains, saved.checkpoint, history.manifest);
+  history.ledger = std::move(saved);
+}
+
 }  // namespace
 
 // Any later proposal of the newest ledger's epoch is as safe to go on from as if a voter had accepted it.
@@ -207,6 +234,9 @@ std::optional<History> choose_seed(const Remains& remains, const std::optional<H
     return found_again(remains, summary);
   }
   History chosen = std::move(history).value_or(History{});
+  if (as_new_run && !is_repeatable(remains.setup.scenario)) {
+    give_up_what_was_never_saved(remains, chosen);
+  }
   if (lack_copies(remains.contacts, chosen.ledger)) {
     describe_lack_of_copies(summary);
   }
