@@ -6,6 +6,8 @@ import shutil
 import pytest
 
 from support.harness import Run, wait_for
+from support.open_bugs import on_the_way, open_bug
+from support.recovering import run_to, until
 from support.rig import DESKS
 from support.tickers import TICKERS, check_result
 
@@ -163,25 +165,28 @@ def test_a_coordinator_whose_host_is_drained_hands_over_without_a_recovery(simcl
     assert attached.summary["recoveries"] == []
 
 
+TALK = "n=0; while sleep 0.01; do for i in {1..300}; do :; done; echo $((++n)); done"
+TALKERS = {"duration": "1000h", "guests": {"g": {"count": 3, "run": ["bash", "-c", TALK]}}}
+
+
+def free_on(rig, machine, run):
+    folder = rig.tool.fresh_path(machine)
+    named = [*rig._inside(DESKS[1]), "unshare", "--uts", "sh", "-c", f'hostname {machine} && exec "$@"', "sh"]
+    return Run(rig.tool, folder, ["free", folder, "--cluster", rig.file, "--run", run], named).wait()
+
+
 def test_the_hosts_give_up_the_records_that_two_machines_keep(simclock, make_rig):
     rig = make_rig(3)
-
-    def free_on(machine, run):
-        folder = simclock.fresh_path(machine)
-        named = [*rig._inside(DESKS[1]), "unshare", "--uts", "sh", "-c", f'hostname {machine} && exec "$@"', "sh"]
-        return Run(simclock, folder, ["free", folder, "--cluster", rig.file, "--run", run], named).wait()
 
     def first_logs(run):
         return [log for host in rig.hosts for log in (rig.data(host) / "runs" / run / "records").glob("00000[1-3]-*")]
 
-    talk = "n=0; while sleep 0.01; do for i in {1..300}; do :; done; echo $((++n)); done"
-    scenario = {"duration": "1000h", "guests": {"g": {"count": 3, "run": ["bash", "-c", talk]}}}
-    started = detach(rig, scenario)
+    started = detach(rig, TALKERS)
     run = started.summary["run"]
     wait_for(lambda: rig.collect(started.dir).wait(None).summary["saved_until_ns"] > 1e9, "some records")
-    one = free_on("one", run)
+    one = free_on(rig, "one", run)
     assert "still keep all records" in one.said and first_logs(run)
-    assert "no longer keep the records before" in free_on("other", run).said
+    assert "no longer keep the records before" in free_on(rig, "other", run).said
     wait_for(lambda: not first_logs(run), "the hosts to remove them")
     assert "use a copy of a folder that has them" in rig.collect(simclock.fresh_path("new"), run=run).wait(1).said
     rig.kill_agent(2)
@@ -189,3 +194,62 @@ def test_the_hosts_give_up_the_records_that_two_machines_keep(simclock, make_rig
     lines = rig.collect(one.dir).wait().stdout("g0").split()
     assert lines == [str(number + 1) for number in range(len(lines))] and lines
     one.verify()
+
+
+@contextlib.contextmanager
+def undone_on_disks(rig, hosts):
+    """The hosts restart, and do so again after the block, from snapshots of before it."""
+
+    def restart_around(change):
+        for host in hosts:
+            rig.kill_agent(host)
+        for host in hosts:
+            change(rig.data(host), rig.data(host).with_name("snapshot"))
+        for host in hosts:
+            rig.start_agent(host)
+
+    restart_around(
+        lambda data, snapshot: shutil.copytree(data / "runs", snapshot, ignore=shutil.ignore_patterns("scratch"))
+    )
+    yield
+    restart_around(
+        lambda data, snapshot: ((data / "runs").rename(data.with_name("undone")), snapshot.rename(data / "runs"))
+    )
+
+
+@open_bug("the archive has another epoch under a number that the new run uses")
+def test_a_new_run_is_collected_in_an_archive_that_was_ahead_of_it(make_rig):
+    def save_more(run, beyond_ns):
+        until(run, lambda line: line["saved_until_ns"] > beyond_ns).process.terminate()
+        return run.wait(1).summary
+
+    with on_the_way():
+        rig = make_rig(3)
+        started = detach(rig, TALKERS, host_timeout="1h")
+        wait_for(lambda: rig.collect(started.dir).wait(None).summary["saved_until_ns"] > 0, "some records")
+        one, other = (free_on(rig, machine, started.summary["run"]) for machine in ("one", "other"))
+        rig.command("stop", one.dir, one.dir).wait()
+        stopped_ns = rig.collect(one.dir).wait().summary["saved_until_ns"]
+        with undone_on_disks(rig, rig.hosts):
+            ahead_ns = save_more(rig.resume(other.dir), stopped_ns + 1e9)["saved_until_ns"]
+        new = save_more(rig.resume(one.dir, as_new_run=True), ahead_ns)["run"]
+    rig.collect(other.dir, run=new).wait()
+
+
+@open_bug("a restored disk looks just like that of a host which has only restarted")
+def test_a_detached_run_does_not_go_on_from_a_disk_of_when_it_had_one_host(simclock, make_rig):
+    clock = {"cpu": "measured", "run": ["sh", "-c", "while sleep 0.01; do date +%s.%N; done"], "expect": "running"}
+    with on_the_way(), simclock.held_at(1) as gate:
+        rig = make_rig(2)
+        first, both = rig.cluster_file([0]), rig.file
+        rig.file = first
+        started = detach(rig, {"duration": "3s", "guests": {"g": clock}}, host_timeout="1h")
+        watcher = attach(rig, started)
+        await_checkpoint(watcher, 1)
+        watcher.process.kill()
+        with undone_on_disks(rig, [0]):
+            further = run_to(rig.resume(started.dir, cluster=both), gate, 2)
+            further.process.terminate()
+            saved = further.wait(1).stdout("g")
+            rig.kill_agent(1)
+    assert attach(rig, started).wait(None).stdout("g")[: len(saved)] in (saved, "")

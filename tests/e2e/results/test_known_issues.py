@@ -55,6 +55,9 @@ TESTS_OF = {
         "a_run_that_does_not_repeat_goes_on_however_much_is_damaged",
         "a_last_large_file_is_collected_however_much_of_it_is_damaged",
     ],
+    "An old disk of a small run": ["a_detached_run_does_not_go_on_from_a_disk_of_when_it_had_one_host"],
+    "An archive that is ahead of a new run": ["a_new_run_is_collected_in_an_archive_that_was_ahead_of_it"],
+    "Records that no host has": ["verify_tells_of_saved_records_that_collect_has_written_off"],
     "A shutdown host by host": ["a_run_goes_on_without_its_first_host_after_a_shutdown_host_by_host"],
     "Runs of 0.4.0 and earlier": [
         "a_table_shows_no_noise_of_a_sum_that_0_4_0_took_although_its_scenario_is_gone",

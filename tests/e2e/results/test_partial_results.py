@@ -11,7 +11,7 @@ import subprocess
 import pytest
 
 from support.harness import wait_for
-from support.open_bugs import on_the_way
+from support.open_bugs import on_the_way, open_bug
 from support.printing import shell
 from support.releases import RELEASED
 
@@ -127,6 +127,17 @@ def test_a_folder_that_is_collected_after_a_loss_shows_just_what_is_whole(simclo
     assert 2e9 <= shown_ns <= 3e9
     assert [row["sent_ns"] for row in run.trace()] == [row["sent_ns"] for row in whole if row["sent_ns"] < shown_ns]
     run.verify()
+
+
+@open_bug("`verify` holds a folder only to what its manifest and summary say now")
+def test_verify_tells_of_saved_records_that_collect_has_written_off(simclock):
+    with on_the_way():
+        run = simclock.run({"duration": "3s", "guests": {"g": shell("date; sleep 2; date")}}, hosts=2, cores=1)
+        for file in [*run.dir.glob("records/*.tape"), *run.dir.glob("agents/*/runs/*/records/*-host*.log")]:
+            os.truncate(file, 0)
+        assert "reach only" in simclock("collect", run.dir, status=1).stderr
+    verified = simclock("verify", run.dir, status=None)
+    assert verified.returncode == 1 or "reach only" in verified.stdout + verified.stderr
 
 
 def test_an_interrupted_run_lists_the_events_that_have_happened(simclock):
