@@ -6,4 +6,7 @@
 
 **The fix.** While an emptied straggler is still slow, only the plan on the sound hosts is made, unless the guests need its room. The test is `Reseating.GivesAnEmptiedStragglerNoGuestsUntilItHasRecovered`.
 
+It happened once more after that fix, late in a run. We infer that the host with two sites had passed half of its disk, so that the planner reached for the straggler's room.
+The balancer now makes its plan again before it moves, and drops it if it fills such a host. That test is `BalancerTest.MakesNoMoveThatWouldNeedAnEmptyHostThatIsStillSlow`.
+
 **Cost.** Where guests divide finely, such a host's remaining speed goes unused. That is under half of one host.

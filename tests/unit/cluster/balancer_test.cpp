@@ -116,6 +116,14 @@ TEST_F(BalancerTest, DoesNotLeaveAHostThatHasRecoveredBeforeTheMovePaid) {
   EXPECT_FALSE(run(60s, 0.2));
 }
 
+TEST_F(BalancerTest, MakesNoMoveThatWouldNeedAnEmptyHostThatIsStillSlow) {
+  alternative.workers = {{1, {0, 1, 2, 3}}, {2, {4, 5, 6, 7}}, {3, {8, 9, 10}}, {4, {11}}};
+  balancer.speeds().note_trial(4, 0.3);
+  EXPECT_FALSE(run(30s, 0.2));
+  balancer.speeds().note_trial(4, 1);
+  EXPECT_TRUE(run(30s, 0.2));
+}
+
 TEST_F(BalancerTest, StaysIfTheRunEndsBeforeAMoveWouldPay) {
   left = 50ms;
   EXPECT_FALSE(run(30s, 0.2));

@@ -110,6 +110,15 @@ double most_arriving(const std::vector<engine::WorkerSummary>& present,
   return most / std::ranges::max_element(counts, {}, [](const auto& count) { return count.second; })->second;
 }
 
+// Whether a host that is far slower, and has no guests now, would get some.
+bool fills_a_straggler(const std::vector<engine::WorkerSummary>& present,
+                       const std::vector<engine::WorkerSummary>& next, const Measurements& measured) {
+  return std::ranges::any_of(next, [&](const engine::WorkerSummary& worker) {
+    return speed_in(measured, worker.host) < kFarSlower &&
+           std::ranges::count(present, worker.host, &engine::WorkerSummary::host) == 0;
+  });
+}
+
 bool has_one_slowed_down(const Measurements& before, const Measurements& now) {
   return std::ranges::any_of(
       now.speed, [&](const auto& speed) { return speed_in(before, speed.first) == 1 && speed.second < kClearlySlow; });
@@ -389,6 +398,11 @@ std::optional<Measurements> Balancer::review(WallTime now, const Sketch& sketch,
   // What has been lost is a guess at what will be, but no imbalance outlasts the run.
   if (std::min(best.savings.seconds, best.gain * in_seconds(left)) <
       cost_.of(best.bytes, is_plain ? kLeastCostForSpeeds : kLeastCostForLoads, now)) {
+    return std::nullopt;
+  }
+  // Guests may have grown since the plan was made, so that it now needs a straggler's room. That is no move for speed.
+  if (fills_a_straggler(workers_, sketch(best.planned_by).workers, best.planned_by)) {
+    prospects_.erase(found);
     return std::nullopt;
   }
   return ask_to_move(now, std::move(best.planned_by), best.bytes, best.gain / reading->slowdown);
