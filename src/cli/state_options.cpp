@@ -11,6 +11,8 @@
 #include "cluster/coordinator/commands/warm_up.h"
 #include "cluster/coordinator/resuming/outline.h"
 #include "cluster/results/results_folder.h"
+#include "cluster/store/disk.h"
+#include "records/analysis/text.h"
 #include "records/format/interval.h"
 
 namespace simclock::cli {
@@ -71,6 +73,15 @@ void deliver_state(cluster::Summary summary, const fs::path& results) {
   if (summary.holds_state && !summary.state_folder.empty()) {
     cluster::ResultsFolder folder(results);
     folder.lock_again();
+    // A summary that came from someone else may name any folder of the user's.
+    if (summary.state_asked_in != cluster::identify_folder(folder.path())) {
+      const std::string wanted = std::exchange(summary.state_folder, {});
+      folder.write(summary);
+      throw std::runtime_error(records::harmless(
+          fmt::format("the state is only in {0}, since that is a copy of the folder whose --save named {1}; "
+                      "`simclock run SCENARIO --from {0}` goes on from it",
+                      results.string(), wanted)));
+    }
     refuse_links(summary.state_folder);
     cluster::link_warm_up(results, std::exchange(summary.state_folder, {}));
     folder.write(summary);

@@ -108,7 +108,7 @@ SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_s
                    machines_with_copies, recoveries, warnings, rechecked, metrics, events, corrupted, missed_events,
                    events_after_end, ended, duration_ns, checkpoint_ns, epoch, build, cluster_file, detached,
                    coordinator, verdict, checks, holds_state, state_folder, cluster_file_is_hint, cause, study_mark,
-                   discarded)
+                   discarded, state_asked_in)
 SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid, rack, added)
 SIMCLOCK_JSON_KEYS(WallTimeUse, by_cause, by_guest)
 SIMCLOCK_JSON_KEYS(HostTime, workers, busy, cores)
@@ -161,6 +161,7 @@ std::string to_json_text(const Document& document, int indent) {
     }
     if (document.state_folder.empty()) {
       json.erase("state_folder");
+      json.erase("state_asked_in");
     }
     if (document.study_mark.empty()) {
       json.erase("study_mark");

@@ -97,6 +97,7 @@ struct Summary {
   uint64_t events_after_end = 0;  // Those of them that were still to come.
   bool ended = false;             // The experiment reached its end, so there is nothing to resume.
   std::string state_folder;       // Where --save wants the state, until it is there. Else left out.
+  uint64_t state_asked_in = 0;    // With that: the results folder that --save was given with, by identify_folder.
   bool holds_state = false;       // It has stopped where --until said, for other runs to go on from. Else left out.
   bool discarded = false;         // The user has removed what it left on its hosts. Else left out.
   int64_t duration_ns = 0;

@@ -1,5 +1,6 @@
 """A run from a saved state is the run that it would have been from time 0."""
 
+import shutil
 import signal
 import sys
 
@@ -160,6 +161,17 @@ def test_a_resumed_save_makes_its_folder(simclock):
     simclock("resume", run.dir)
     later = simclock.run({"duration": "9s", "guests": {"c": shell("sleep 4")}}, **{"from": "state"})
     assert "time 0" not in later.said and "state_folder" not in run.summary
+
+
+def test_only_the_folder_that_was_given_with_save_puts_a_state_anywhere(simclock, tmp_path):
+    run = interrupted_save(simclock, "3s")
+    shutil.copytree(run.dir, tmp_path / "received", symlinks=True)
+    assert "the state is only in received" in simclock("resume", "received", status=1).stderr
+    assert not (tmp_path / "state").exists()
+    check_goes_on(simclock, {"duration": "9s", "guests": {"c": shell("sleep 4")}}, state="received")
+    run.dir.rename(tmp_path / "moved")
+    simclock("resume", "moved")
+    assert (tmp_path / "state/summary.json").exists()
 
 
 def test_a_state_may_lie_beside_a_python_script_of_the_host(simclock, shared):

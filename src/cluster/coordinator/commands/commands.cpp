@@ -23,6 +23,7 @@
 #include "cluster/coordinator/resuming/seed_choice.h"
 #include "cluster/protocol/lineage.h"
 #include "cluster/results/archive_id.h"
+#include "cluster/store/disk.h"
 #include "cluster/store/parity.h"
 #include "records/analysis/recount.h"
 #include "records/store/folder_tree.h"
@@ -116,6 +117,7 @@ Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std:
   return coordinate(invocation, folder, site, SetupFile(std::move(setup), site.address_book()), plan_source, gatherer,
                     {.run = id,
                      .state_folder = invocation.state_folder,
+                     .state_asked_in = identify_folder(folder.path()),
                      .cluster_file = cluster_file.empty() ? "" : fs::absolute(cluster_file)},
                     {.contacts = std::move(contacts),
                      .seed = std::move(start.history),
