@@ -195,7 +195,9 @@ std::vector<std::string> deliver_tree(const fs::path& from, const fs::path& into
       return;
     }
     if (const EntryAt place = cursor.locate(path); !is_there_already(place, entry, status)) {
-      is_folder(place, 0) ? void(blocked.insert(path)) : put_in_place(place, entry, status);
+      // A link gives way to a link, such as the `current` that an earlier fetch has left.
+      const bool is_in_the_way = is_folder(place, S_ISLNK(status.st_mode) ? AT_SYMLINK_NOFOLLOW : 0);
+      is_in_the_way ? void(blocked.insert(path)) : put_in_place(place, entry, status);
     }
   });
   // Only now, so that one commit of the file system's journal serves them all.

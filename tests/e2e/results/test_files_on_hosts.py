@@ -258,6 +258,13 @@ def test_a_fetch_displaces_no_folder_of_the_user_s(simclock, tmp_path):
     assert names_in(out / "both") == ["c", "own"] and (out / "d").read_text() == "d\n"
 
 
+def test_a_fetch_replaces_the_link_that_an_earlier_one_has_left(simclock, tmp_path):
+    for version in ["v1", "v2"]:
+        run = simclock.run(leaving(f"mkdir {version}; echo {version} >{version}/data; ln -s {version} current"))
+        simclock("files", run.dir, "db", all=True, out="out")
+        assert (tmp_path / "out/current/data").read_text() == f"{version}\n"
+
+
 def test_a_fetch_goes_through_a_link_that_the_user_names_and_syncs_the_names_that_it_gives(simclock, tmp_path):
     run = simclock.run(leaving("mkdir -p a/b; echo c >a/b/c"))
     (tmp_path / "large").mkdir()
