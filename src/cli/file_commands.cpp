@@ -298,7 +298,11 @@ void discard(const DiscardOptions& options) {
   bool is_all_gone = in_doubt.empty();
   for (const auto& [results, summary] : runs) {
     try {
-      cluster::discard_run(results, summary, options.cluster_file);
+      if (const std::string silent = cluster::discard_run(results, summary, options.cluster_file); !silent.empty()) {
+        fmt::print(stderr, "simclock: {}\n",
+                   records::harmless(fmt::format("{} leaves out these hosts, which may still have some of run {}:{}",
+                                                 options.cluster_file.string(), summary.run, silent)));
+      }
       fmt::print("Discarded what run {} left on its hosts.\n", summary.run);
     } catch (const std::runtime_error& error) {
       runs.size() > 1 ? fmt::print(stderr, "simclock: {}\n", records::harmless(error.what())) : throw;

@@ -37,9 +37,9 @@ OwnRuns find_own_runs(const Study& study, const fs::path& folder) {
   OwnRuns found;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     const auto mark = marks.find(cluster::before_it_was_set_aside(entry.path()).filename());
+    std::optional<cluster::Summary> summary;
     try {
-      const auto summary =
-          entry.is_directory() && !entry.is_symlink() ? cluster::ResultsFolder(entry).summary() : std::nullopt;
+      summary = entry.is_directory() && !entry.is_symlink() ? cluster::ResultsFolder(entry).summary() : std::nullopt;
       if (!summary) {
         continue;
       }
@@ -51,7 +51,8 @@ OwnRuns find_own_runs(const Study& study, const fs::path& folder) {
         found.of_others.push_back(entry);
       }
     } catch (const std::runtime_error& error) {
-      if (mark != marks.end()) {
+      // The doubt ends once the user has discarded it by its own folder.
+      if (mark != marks.end() && !(summary && summary->discarded)) {
         found.in_doubt[entry] = error.what();
       }
     }

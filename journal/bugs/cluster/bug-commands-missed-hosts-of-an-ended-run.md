@@ -13,4 +13,4 @@ while proving nothing. So a named file is still taken at its word there.
 
 **Test.** `test_commands_follow_the_ledger_to_the_hosts_that_a_later_resume_has_brought`, and `test_a_drained_host_is_named_while_it_is_away_and_cleared_once_it_is_back`.
 
-**Cost.** A member that the cluster file lacks and that is silent costs its 5 s. `discard` exits with 1 for as long as a drained host is away.
+**Cost.** A member that the cluster file lacks and that is silent costs its 5 s. `discard` exits with 1 while a drained host is away, until [the user gives it up](bug-discard-waited-for-a-host-that-was-gone-for-good.md).

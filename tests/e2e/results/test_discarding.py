@@ -109,19 +109,23 @@ def test_a_moved_study_keeps_its_hosts_though_another_has_taken_its_place(simclo
     assert [len(live_glob(tmp_path / name, "data?/runs/*")) for name in ["first", "second"]] == [0, 2]
 
 
-@pytest.mark.parametrize("drained", [1, 3])
-def test_a_drained_host_is_named_while_it_is_away_and_cleared_once_it_is_back(make_rig, simclock, drained):
+def run_that_drains(rig, simclock, drained):
     def change(*words):
         Run(simclock, simclock.fresh_path("change"), ["hosts", run.dir, *words], rig._inside(DESKS[0])).wait()
 
-    rig = make_rig(4)
     rig.file = rig.cluster_file([0, 1, 2])
     with simclock.held_at(1):
         run = rig.start(THREE, host_timeout="1h")
         wait_for(lambda: any(line["saved_until_ns"] == 1e9 for line in run.progress), "the gate")
         change("add", f"{rig.address(3)}:{PORT}")
         change("drain", f"host{drained}")
-    run.wait()
+    return run.wait()
+
+
+@pytest.mark.parametrize("drained", [1, 3])
+def test_a_drained_host_is_named_while_it_is_away_and_cleared_once_it_is_back(make_rig, simclock, drained):
+    rig = make_rig(4)
+    run = run_that_drains(rig, simclock, drained)
     rig.kill_agent(drained)
     assert rig.address(drained) in rig.command("discard", run.dir, run.dir, yes=True).wait(1).said
     rig.start_agent(drained)
@@ -140,3 +144,33 @@ def test_a_host_that_missed_the_stop_and_the_first_try_is_cleared_by_the_second(
     rig.start_agent(2)
     rig.command("discard", run.dir, run.dir, yes=True).wait()
     assert not live_glob(rig.data(2), "runs/*")
+
+
+def test_a_file_that_leaves_out_a_member_that_is_gone_for_good_finishes_the_job(make_rig):
+    rig = make_rig(3)
+    shorter = rig.cluster_file([0, 1])
+    rig.file = rig.cluster_file([0, 1, 2])
+    run = rig.start(THREE).wait()
+    rig.kill_agent(2)
+    assert rig.address(2) in rig.command("discard", run.dir, run.dir, cluster=shorter, yes=True).wait().said
+    assert [host["name"] for host in run.hosts] == ["host0", "host1", "host2"]
+    assert rig.address(2) in rig.command("discard", run.dir, run.dir, cluster=None, yes=True).wait(1).said
+    rig.start_agent(2)
+    rig.command("discard", run.dir, run.dir, cluster=shorter, yes=True).wait()
+    assert not any(live_glob(rig.data(host), "runs/*") for host in rig.hosts)
+
+
+def test_an_added_host_that_was_drained_and_is_gone_for_good_can_be_given_up(make_rig, simclock):
+    rig = make_rig(4)
+    run = run_that_drains(rig, simclock, 3)
+    rig.kill_agent(3)
+    for cluster, status in [(rig.file, 1), (None, 1), (rig.file, 0)]:
+        assert rig.address(3) in rig.command("discard", run.dir, run.dir, cluster=cluster, yes=True).wait(status).said
+
+
+def test_a_run_in_doubt_no_longer_fails_its_study_once_it_is_discarded(simclock):
+    study = interrupted(simclock, seeds="1").dir
+    (study / "seed-1/records/replay").unlink()
+    simclock("discard", study, yes=True, status=1)
+    simclock("discard", study / "seed-1", yes=True)
+    simclock("discard", study, yes=True)

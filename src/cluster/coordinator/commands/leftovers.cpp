@@ -37,27 +37,47 @@ void require_at_rest(const Site& site, const std::vector<Contact>& contacts, con
   }
 }
 
+std::vector<HostEntry> hosts_known_to(const ResultsFolder& folder) try {
+  return folder.hosts();
+} catch (const InputError&) {
+  return {};  // A damaged hosts.json is written anew.
+}
+
+bool is_in_file(const Site& site, const HostAddress& address) {
+  return std::ranges::count(site.file().hosts, address) > 0;
+}
+
 // The next try will find no ledger that names them.
-void remember_hosts(const ResultsFolder& folder, const Site& site) {
-  std::vector<HostEntry> entries;
-  try {
-    entries = folder.hosts();
-  } catch (const InputError&) {
-    // A damaged hosts.json is written anew.
-  }
-  const size_t known = entries.size();
-  const AddressBook& hosts = site.address_book();
-  for (HostId host = 0; host < hosts.addresses.size(); ++host) {
-    const HostAddress address = hosts.address_of(host);
-    const auto is_it = [&](const HostEntry& entry) { return entry.added && entry.address == address.text(); };
-    if (!address.host.empty() && std::ranges::count(site.file().hosts, address) == 0 &&
-        std::ranges::none_of(entries, is_it)) {
-      entries.push_back({.name = host_name(host), .address = address.text(), .state = "lost", .added = true});
+void remember_silent_hosts(const ResultsFolder& folder, const Site& site, const std::vector<Contact>& contacts) {
+  std::vector<HostEntry> entries = hosts_known_to(folder);
+  bool has_changed = false;
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    const HostAddress address = site.address_book().address_of(host);
+    if (contacts[host].channel || address.host.empty() || is_in_file(site, address)) {
+      continue;
     }
+    auto entry = std::ranges::find(entries, address.text(), &HostEntry::address);
+    if (entry == entries.end()) {
+      entry = entries.insert(entry, {.name = host_name(host), .address = address.text(), .added = true});
+    }
+    const std::vector<ListedHost>& chartered = site.ledger().charter.hosts;
+    const auto listed = std::ranges::find(chartered, address, &ListedHost::address);
+    const bool is_drained = listed != chartered.end() ? listed->is_drained() : entry->state == "drained";
+    entry->state = is_drained ? "drained" : "lost";
+    has_changed = true;
   }
-  if (entries.size() > known) {
+  if (has_changed) {
     folder.write(entries);
   }
+}
+
+// Whether a user who names a cluster file means to do without that host. No file ever had an added one, so its absence
+// shows nothing until it has been drained and an earlier try has named it.
+bool is_given_up(const HostAddress& address, const Site& site, const std::vector<HostEntry>& entries,
+                 bool is_later_try) {
+  const auto entry = std::ranges::find(entries, address.text(), &HostEntry::address);
+  return !is_in_file(site, address) && entry != entries.end() &&
+         (!entry->added || (entry->state == "drained" && is_later_try));
 }
 
 // `more` is added to the reason why a file cannot be had.
@@ -76,7 +96,7 @@ records::FileSupply explaining_losses(records::FileSupply supply, const std::str
 
 }  // namespace
 
-std::string discard_on_hosts(const AddressBook& hosts, std::vector<Contact>& contacts) {
+void discard_on_hosts(const AddressBook& hosts, std::vector<Contact>& contacts) {
   in_parallel(contacts.size(), contacts.size(), [&](size_t host, size_t) {
     Contact& contact = contacts[host];
     if (!contact.channel && !contact.facts.failure) {
@@ -89,13 +109,6 @@ std::string discard_on_hosts(const AddressBook& hosts, std::vector<Contact>& con
       contact.problem = error.what();
     }
   });
-  std::string problems;
-  for (HostId host = 0; host < contacts.size(); ++host) {
-    if (const HostAddress address = hosts.address_of(host); !address.host.empty() && !contacts[host].problem.empty()) {
-      problems += fmt::format("\n{} ({}): {}", host_name(host), address.text(), contacts[host].problem);
-    }
-  }
-  return problems;
 }
 
 records::FileSupply fetch_from_hosts_of(const fs::path& results, const Summary& summary, const fs::path& cluster_file) {
@@ -116,7 +129,7 @@ records::FileSupply fetch_from_hosts_of(const fs::path& results, const Summary& 
                            cause + (absent.empty() ? "" : ", unless one that could not be used:\n" + absent));
 }
 
-void discard_run(const fs::path& results, Summary summary, const fs::path& cluster_file) {
+std::string discard_run(const fs::path& results, Summary summary, const fs::path& cluster_file) {
   ResultsFolder folder(results);
   const bool has_folder = folder.summary().has_value();
   if (has_folder) {
@@ -142,25 +155,40 @@ void discard_run(const fs::path& results, Summary summary, const fs::path& clust
       is_lack_of_room(error) ? void() : throw;
     }
     records::remove_tree(folder.path() / "agents");
-    return note_it();
+    note_it();
+    return {};
   }
   Site site(file, results, 0, summary.run);
   std::vector<Contact> contacts = site.survey_run(Site::Reach::kMembersAndDrained);
   require_at_rest(site, contacts, summary);
+  const bool is_later_try = summary.discarded;
   const auto has_some = [](const Contact& each) { return !each.facts.inventory.empty() || each.facts.failure; };
   if (std::ranges::any_of(contacts, has_some)) {
     note_it();
   } else if (!summary.discarded && answering_hosts(contacts).size() == contacts.size()) {
     throw InputError(fmt::format("no host in {} has anything of run {}", file, summary.run));
   }
-  if (has_folder && !list_problems(site.address_book(), contacts).empty()) {
-    remember_hosts(folder, site);
+  if (has_folder) {
+    remember_silent_hosts(folder, site, contacts);
   }
-  if (const std::string problems = discard_on_hosts(site.address_book(), contacts); !problems.empty()) {
-    throw std::runtime_error(fmt::format(
-        "run {} is gone from the hosts that answer. Discard it again once these do, with --cluster if one was added:{}",
-        summary.run, problems));
+  discard_on_hosts(site.address_book(), contacts);
+  const std::vector<HostEntry> entries = hosts_known_to(folder);
+  std::string problems;
+  bool is_done = true;
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    const HostAddress address = site.address_book().address_of(host);
+    if (!address.host.empty() && !contacts[host].problem.empty()) {
+      problems += fmt::format("\n{} ({}): {}", host_name(host), address.text(), contacts[host].problem);
+      is_done &= !cluster_file.empty() && !contacts[host].channel && is_given_up(address, site, entries, is_later_try);
+    }
   }
+  if (!is_done) {
+    throw std::runtime_error(
+        fmt::format("run {} is gone from the hosts that answer. Discard it again once these do, with --cluster if one "
+                    "was added. If one is gone for good, give --cluster a file that leaves it out:{}",
+                    summary.run, problems));
+  }
+  return problems;
 }
 
 }  // namespace simclock::cluster

@@ -17,10 +17,12 @@ records::FileSupply fetch_from_hosts_of(const std::filesystem::path& results, co
                                         const std::filesystem::path& cluster_file);
 
 // `results` may be without a summary, if a cluster file is given. Throws InputError if the run is going on, and
-// std::runtime_error, once it has removed all that it can, if some host may still have a part.
-void discard_run(const std::filesystem::path& results, Summary summary, const std::filesystem::path& cluster_file);
+// std::runtime_error, once it has removed all that it can, if some host may still have a part. Returns a
+// line for each silent host that `cluster_file` does without.
+std::string discard_run(const std::filesystem::path& results, Summary summary,
+                        const std::filesystem::path& cluster_file);
 
-// Has each host that answers remove all that it has of the run. Returns a line for each that may still have some.
-std::string discard_on_hosts(const AddressBook& hosts, std::vector<Contact>& contacts);
+// Has each host that answers remove all that it has of the run. Each that may still have some gets a problem.
+void discard_on_hosts(const AddressBook& hosts, std::vector<Contact>& contacts);
 
 }  // namespace simclock::cluster

@@ -283,8 +283,9 @@ void Site::search(Reach reach, const std::function<std::map<HostId, Vote>(const 
     // Every host of the cluster file may have gone since.
     const bool is_first = !results_.empty() && !local_ && ledger_.electorates.empty();
     for (const HostEntry& entry : is_first ? ResultsFolder(results_).hosts() : std::vector<HostEntry>{}) {
-      if ((entry.added || reach == Reach::kAllHosts) && (entry.state != "drained" || calls_drained) &&
-          !entry.address.empty()) {
+      const bool may_keep_some = calls_drained && (entry.state == "drained" || entry.state == "lost");
+      if (!entry.address.empty() &&
+          (may_keep_some || ((entry.added || reach == Reach::kAllHosts) && entry.state != "drained"))) {
         more.push_back(scenario::parse_host_address(entry.address));
       }
     }
