@@ -104,8 +104,10 @@ void describe_shown(Summary& summary, const Shown& shown) {
   summary.packets = {totals.sent, totals.delivered, totals.dropped};
   summary.lateness_ns = {totals.least_lateness.count(), totals.most_lateness.count()};
   summary.virtual_seconds = in_seconds(shown.until.time_since_epoch());
-  // A spare copy's summary is only that of an earlier coordinator.
-  const int64_t before = std::min(summary.saved_until_ns, to_ns(shown.is_in_folder ? kNever : shown.until));
+  // A spare copy's summary is only that of an earlier coordinator. And one without a folder may have announced more
+  // than the end, which idle workers run past.
+  const bool may_have_had_more = shown.is_in_folder && shown.until < shown.run_end;
+  const int64_t before = std::min(summary.saved_until_ns, to_ns(may_have_had_more ? kNever : shown.until));
   summary.saved_until_ns = std::max(before, to_ns(std::min(shown.saved_until, shown.until)));
 }
 
