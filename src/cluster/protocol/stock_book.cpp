@@ -109,7 +109,8 @@ void StockBook::recall(const CheckpointManifest& manifest) {
 }
 
 void StockBook::note_shortage(const Shortage& shortage) {
-  has_run_short_ |= shortage.is_of_guests();
+  // Final files lie where their guests ran, so a crowded plan leaves their copies no room either.
+  has_run_short_ |= shortage.is_of_guests() || shortage.of == Shortage::Of::kFinalFiles;
   if (const Stock* stock = of(shortage.host); stock != nullptr && shortage.of == Shortage::Of::kFinalFiles) {
     too_small_[shortage.host] = capacity_of(*stock);
   }

@@ -32,6 +32,8 @@ class StockBook {
   [[nodiscard]] const Stock* of(HostId host) const;
   [[nodiscard]] const GuestSizes& sizes() const { return sizes_; }
   [[nodiscard]] bool has_run_short() const { return has_run_short_; }
+  // Some disk has, and has not gained room since.
+  [[nodiscard]] bool has_refused_final_files() const { return !too_small_.empty(); }
   // Those whose disks have at least half as much free as is typical, and have not proved too small for guests' final
   // files.
   [[nodiscard]] Hosts roomy_among(const Hosts& hosts) const;

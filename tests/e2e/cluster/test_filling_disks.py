@@ -35,3 +35,12 @@ def test_collect_onto_a_full_disk_says_that_it_failed_and_can_be_given_again(mak
     again = rig.collect(out, cluster=cluster).wait()
     assert again.digest == run.digest and again.summary["status"] == "completed"
     assert "No space left" not in str(again.summary)
+
+
+def test_guests_are_parted_if_no_other_disk_could_take_all_of_their_final_files(make_rig):
+    rig = make_rig(3)
+    for host, size in enumerate(["200m", "60m", "60m"]):
+        rig.resize_disk(host, size)
+    guests = {"count": 6, "run": "sh -c 'head -c 9500K /dev/urandom >data'", "keep": "none"}
+    run = rig.start({"duration": "60s", "guests": {"g": guests}}, placement="auto", host_timeout="1h")
+    assert run.wait().summary["copies"] == 2 and "lost host" not in run.said

@@ -50,6 +50,36 @@ TEST(AMoveForSpeed, CrowdsNoDisk) {
   EXPECT_LE(most_guests_after_a_move(2'000 * kMegabyte), 8U);
 }
 
+// As after the return of a host. Two guests' files fit on one disk, but no other disk then has room for their copies.
+TEST(ARefusalOfFinalFiles, PartsGuestsWhoseFilesHaveFittedTogether) {
+  const scenario::Scenario scenario =
+      scenario::parse_scenario("{duration: 1s, guests: {g: {count: 3, run: /bin/true}}}");
+  const RunSettings settings{.placement = engine::Placement::kSpread};
+  PlanSource source(scenario, settings);
+  source.start_planner(false);
+  const Hosts members{0, 1, 2};
+  StockBook stocks;
+  for (const HostId host : members) {
+    Facts facts;
+    facts.capacity.cores = 1;
+    facts.capacity.machine = host;
+    facts.capacity.memory_bytes = 10'000 * kMegabyte;
+    source.note_host(host, facts);
+    Stock stock;
+    stock.disk = host;
+    stock.disk_free_bytes = stock.disk_size_bytes = 63 * kMegabyte;
+    stock.memory_free_bytes = facts.capacity.memory_bytes;
+    stock.guests[host] = {21 * kMegabyte, 21 * kMegabyte};
+    stocks.note(host, stock);
+  }
+  const CheckpointManifest start;
+  source.note_present(source.sketch({{0, 2}, stocks, start, {}}));
+  const auto hosts_used = [&] { return source.sketch({members, stocks, start, {}}).workers.size(); };
+  EXPECT_EQ(hosts_used(), 2U);
+  stocks.note_shortage({Shortage::Of::kFinalFiles, 0});
+  EXPECT_EQ(hosts_used(), 3U);
+}
+
 // Of eight hosts with five sites each, one has 40% of its speed. Returns the most workers that share a site
 // there.
 size_t workers_of_a_site_on_a_slow_host(bool is_crowded) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/disk_reserve.h"
 #include "engine/images/pack.h"
 #include "engine/plan/room.h"
 
@@ -75,6 +76,33 @@ void describe_packs(engine::PlanRequest& request, const Hosts& members, const St
   }
 }
 
+// All the final files of a host go to one partner, so the largest disk is worth no more than the next. That is left
+// aside if the files could not have two copies even so, since the run may then do without the small disks.
+void leave_room_for_copies(engine::PlanRequest& request, const Hosts& members) {
+  if (members.size() < 2 || request.guest_sizes.empty()) {
+    return;
+  }
+  std::vector<HostId> by_room(members.begin(), members.end());
+  std::ranges::sort(by_room, std::greater{}, [&](HostId host) { return request.hosts[host].disk_bytes; });
+  const uint64_t next = request.hosts[by_room[1]].disk_bytes;
+  const auto usable = [next](uint64_t bytes) {
+    return std::max(std::min(bytes, next), kLastDiskReserve) - kLastDiskReserve;
+  };
+  uint64_t room = 0;
+  for (const HostId host : members) {
+    room += usable(request.hosts[host].disk_bytes);
+  }
+  uint64_t files = 0;
+  uint64_t largest = 0;
+  for (const engine::GuestSize& size : request.guest_sizes) {
+    files += size.file_bytes;
+    largest = std::max(largest, size.file_bytes);
+  }
+  if (2 * files <= room && largest < usable(next)) {
+    request.hosts[by_room[0]].disk_bytes = next;
+  }
+}
+
 }  // namespace
 
 void describe_room(engine::PlanRequest& request, const Hosts& members, const StockBook& stocks,
@@ -87,6 +115,9 @@ void describe_room(engine::PlanRequest& request, const Hosts& members, const Sto
     request.guest_bytes_in_packs.resize(guests);
     request.guest_bytes_in_packs.at(guest) = manifest.bytes_in_packs(guest, size);
     request.guests_bytes += static_cast<uint64_t>(size.memory_bytes / engine::kComfortableFill);
+  }
+  if (stocks.has_refused_final_files()) {
+    leave_room_for_copies(request, members);
   }
   // Guests that have outgrown one plan may well be growing still.
   request.most_fill = stocks.has_run_short() ? engine::kComfortableFill : engine::kFullHost;
