@@ -2,6 +2,8 @@
 
 import subprocess
 
+import pytest
+
 from support.harness import PROGRAMS, wait_for
 
 
@@ -44,3 +46,17 @@ def test_guests_are_parted_if_no_other_disk_could_take_all_of_their_final_files(
     guests = {"count": 6, "run": "sh -c 'head -c 9500K /dev/urandom >data'", "keep": "none"}
     run = rig.start({"duration": "60s", "guests": {"g": guests}}, placement="auto", host_timeout="1h")
     assert run.wait().summary["copies"] == 2 and "lost host" not in run.said
+
+
+@pytest.mark.xfail(strict=True, reason="what is repeated is logged again, beside the records that were saved")
+def test_records_that_are_repeated_take_no_further_room(simclock, make_rig):
+    rig = make_rig(2)
+    for host in rig.hosts:
+        rig.resize_disk(host, "60m")
+    scenario = {"duration": "9s", "guests": {"g": {"run": "sh -c 'head -c 32M /dev/urandom; sleep 5'", "cpu": "free"}}}
+    with simclock.held_at(2):
+        run = rig.start(scenario, checkpoint_every="1h", host_timeout="1h")
+        wait_for(lambda: any(line["saved_until_ns"] == 2e9 for line in run.progress), "the gate")
+        run.process.kill()
+        run.process.wait()
+    rig.resume(run.dir).wait()

@@ -15,6 +15,7 @@ TESTS_OF = {
     "The journal's own commits": ["a_stalled_disk_holds_up_a_program_that_never_syncs"],
     "Randomness": ["rdrand_follows_the_seed_in_a_measured_guest"],
     "A start that starts nothing": ["a_kill_that_ends_inside_a_crash_starts_nothing"],
+    "Repeated records": ["records_that_are_repeated_take_no_further_room"],
     "Hard links": ["the_hosts_hard_links_are_one_file"],
     "An uncovered append": ["it_uncovers_an_append_that_reached_the_disk_without_its_size"],
     "Wild pointers": ["a_wild_store_to_the_workers_data_faults"],
