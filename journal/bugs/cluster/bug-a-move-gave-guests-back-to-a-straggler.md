@@ -10,3 +10,7 @@ It happened once more after that fix, late in a run. We infer that the host with
 The balancer now makes its plan again before it moves, and drops it if it fills such a host. That test is `BalancerTest.MakesNoMoveThatWouldNeedAnEmptyHostThatIsStillSlow`.
 
 **Cost.** Where guests divide finely, such a host's remaining speed goes unused. That is under half of one host.
+
+**What the second fix broke.** A tester of the balancer emptied one of two hosts, left it at a third of its speed, and then slowed the other to a thirteenth. Every plan filled the first host, so none was used, and the guests stayed on the worst one.
+Such a host may now take guests while some are on a host with under half of its speed. The test is `BalancerTest.LeavesASlowHostForAnEmptyOneThatIsLessSlow`.
+A bar of 70% was tried first, and let through the move that the second fix forbids. So guests still stay on a slow host if the empty one is less than twice as fast.

@@ -124,6 +124,12 @@ TEST_F(BalancerTest, MakesNoMoveThatWouldNeedAnEmptyHostThatIsStillSlow) {
   EXPECT_TRUE(run(30s, 0.2));
 }
 
+TEST_F(BalancerTest, LeavesASlowHostForAnEmptyOneThatIsLessSlow) {
+  alternative.workers = {{1, {0, 3, 4, 5}}, {2, {1, 6, 7, 8}}, {3, {9, 10, 11}}, {4, {2}}};
+  balancer.speeds().note_trial(4, 0.4);
+  EXPECT_TRUE(run(30s, 0.1));
+}
+
 TEST_F(BalancerTest, StaysIfTheRunEndsBeforeAMoveWouldPay) {
   left = 50ms;
   EXPECT_FALSE(run(30s, 0.2));

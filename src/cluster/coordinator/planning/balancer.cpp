@@ -110,11 +110,13 @@ double most_arriving(const std::vector<engine::WorkerSummary>& present,
   return most / std::ranges::max_element(counts, {}, [](const auto& count) { return count.second; })->second;
 }
 
-// Whether a host that is far slower, and has no guests now, would get some.
+// Whether a host that is far slower, and has no guests now, would get some. It may relieve one that is worse by far.
 bool fills_a_straggler(const std::vector<engine::WorkerSummary>& present,
                        const std::vector<engine::WorkerSummary>& next, const Measurements& measured) {
+  const auto speed_of = [&](const engine::WorkerSummary& worker) { return speed_in(measured, worker.host); };
+  const double slowest = speed_of(*std::ranges::min_element(present, {}, speed_of));
   return std::ranges::any_of(next, [&](const engine::WorkerSummary& worker) {
-    return speed_in(measured, worker.host) < kFarSlower &&
+    return speed_of(worker) < kFarSlower && slowest >= speed_of(worker) * kFarSlower &&
            std::ranges::count(present, worker.host, &engine::WorkerSummary::host) == 0;
   });
 }
