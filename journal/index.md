@@ -233,6 +233,7 @@ This page is written by tools/index-journal.
 - [A checkpoint outlived its run](bugs/cluster/bug-a-checkpoint-outlived-its-run.md)
 - [A checkpoint took room that guests' files needed](bugs/cluster/bug-a-checkpoint-took-the-room-of-guests-files.md)
 - [A copied data folder kept its original's rack, and a swap of addresses traded names](bugs/cluster/bug-a-copied-disk-kept-its-rack-and-a-swap-traded-names.md)
+- [A crowded plan left final files no room for their copies](bugs/cluster/bug-a-crowded-plan-left-final-files-no-room-for-copies.md)
 - [A coordinator that was cut off shrank the voters to itself and one other](bugs/cluster/bug-a-cut-off-coordinator-shrank-the-voters.md)
 - [A damaged last copy lost the run](bugs/cluster/bug-a-damaged-last-copy-lost-the-run.md)
 - [A deposed coordinator ended its successor's run](bugs/cluster/bug-a-deposed-coordinator-ended-its-successors-run.md)
@@ -268,6 +269,7 @@ This page is written by tools/index-journal.
 - [A lost host that had been added could not be left out](bugs/cluster/bug-a-lost-added-host-could-not-be-left-out.md)
 - [`--save` did not outlast a lost host](bugs/cluster/bug-a-lost-host-interrupted-a-save.md)
 - [A manifest called tapes synced after their sync had failed](bugs/cluster/bug-a-manifest-outran-a-failed-sync.md)
+- [A measured run could not outlive a host that went on alone](bugs/cluster/bug-a-measured-run-could-not-outlive-its-lone-host.md)
 - [A measured run failed for two histories, though only one had saved](bugs/cluster/bug-a-measured-run-failed-for-a-history-that-had-saved-nothing.md)
 - [A member at a drained host's address was ignored](bugs/cluster/bug-a-member-at-a-drained-address-was-ignored.md)
 - [Guests were moved for a burst that was over before they arrived](bugs/cluster/bug-a-move-for-a-burst-that-was-over.md)
@@ -307,6 +309,8 @@ This page is written by tools/index-journal.
 - [A snapshot of one of two hosts elected itself](bugs/cluster/bug-a-snapshot-of-one-of-two-hosts-elected-itself.md)
 - [A staggered restart ended a detached run](bugs/cluster/bug-a-staggered-restart-ended-a-detached-run.md)
 - [A disk that stalled in a join failed a `resume`](bugs/cluster/bug-a-stall-in-a-join-failed-resume.md)
+- [A stopped run on one host was refused after a restart](bugs/cluster/bug-a-stopped-run-on-one-host-was-refused-after-a-restart.md)
+- [A summary was saved past the end](bugs/cluster/bug-a-summary-was-saved-past-the-end.md)
 - [A swapped host that missed the takeover stayed lost](bugs/cluster/bug-a-swapped-host-that-missed-the-takeover-stayed-lost.md)
 - [A takeover forgot the settings, and the hosts' names and roles](bugs/cluster/bug-a-takeover-forgot-the-settings.md)
 - [A detached run that only had to wait was ended](bugs/cluster/bug-a-waiting-run-was-ended.md)
@@ -318,6 +322,7 @@ This page is written by tools/index-journal.
 - [A local agent made a moved results folder again](bugs/cluster/bug-agent-made-a-moved-folder-again.md)
 - [`hosts add` took a host that no other could call](bugs/cluster/bug-an-added-host-was-probed-one-way.md)
 - [An addition at a drained host's address forgot that host](bugs/cluster/bug-an-addition-forgot-a-drained-disk.md)
+- [An archive took the id of another history, and a copy of one was refused](bugs/cluster/bug-an-archive-took-the-id-of-another-history.md)
 - [Ctrl-C waited for a whole replay](bugs/cluster/bug-an-interrupt-waited-for-a-replay.md)
 - [An unfinished run of an older build made every SIGTERM fail](bugs/cluster/bug-an-older-builds-run-made-sigterm-fail.md)
 - [`resume` called an added host that its cluster file left out](bugs/cluster/bug-an-omitted-host-was-still-called.md)
@@ -353,9 +358,11 @@ This page is written by tools/index-journal.
 - [A core file made the host supply all of a program's shared memory](bugs/cluster/bug-core-file-fills-host.md)
 - [A host that was cut off from one peer lost its vote](bugs/cluster/bug-cut-off-host-loses-its-vote.md)
 - [Deputies that killed their agents were tried for ever](bugs/cluster/bug-deputies-that-killed-their-agents-were-tried-for-ever.md)
+- [`resume --detach` failed in the archive of an ended run](bugs/cluster/bug-detach-failed-in-the-archive-of-an-ended-run.md)
 - [`resume --detach` left before the hosts had their logs back](bugs/cluster/bug-detach-left-before-the-refill.md)
 - [Detaching lost the run's id in silence](bugs/cluster/bug-detach-lost-the-id-in-silence.md)
 - [`--detach` succeeded though the hosts could not call each other](bugs/cluster/bug-detach-succeeded-though-the-hosts-could-not-meet.md)
+- [`discard` waited for a host that was gone for good](bugs/cluster/bug-discard-waited-for-a-host-that-was-gone-for-good.md)
 - [A host that was told twice to hold wrote its checkpoint twice](bugs/cluster/bug-doubled-hold-rewrote-a-checkpoint.md)
 - [Code that could not be rewritten got the host's answers](bugs/cluster/bug-doubtful-code-saw-the-host.md)
 - [An endless walk over scattered pages is called stuck late](bugs/cluster/bug-endless-scattered-walk-is-called-stuck-late.md)
@@ -401,6 +408,7 @@ This page is written by tools/index-journal.
 - [One lost host filled the survivors' disks in turn, and the run failed for good](bugs/cluster/bug-one-lost-host-fills-the-other-disks.md)
 - [A host with another version of a program could end a recovery](bugs/cluster/bug-one-other-program-ended-a-recovery.md)
 - [Drains or losses left all copies in one rack, with no warning](bugs/cluster/bug-one-rack-was-left-without-a-warning.md)
+- [Ordinary names of racks were refused, and look-alike letters made two racks](bugs/cluster/bug-ordinary-names-of-racks-were-refused.md)
 - [`collect` and `resume` cut sound output before they could replace it](bugs/cluster/bug-output-cut-before-replaced.md)
 - [Damage between a worker's write and the agent's checksum was committed as sound](bugs/cluster/bug-pack-damaged-before-its-checksum.md)
 - [What `collect` showed of partly lost records lacked the last packets](bugs/cluster/bug-partial-collect-lacks-packets.md)
@@ -457,6 +465,7 @@ This page is written by tools/index-journal.
 - [A released worker ran on an old permit](bugs/engine/bug-a-released-worker-ran-on-an-old-permit.md)
 - [A replay after a failed exit was called different](bugs/engine/bug-a-replay-after-a-failed-exit-was-called-different.md)
 - [A skip let a worker pass its horizon](bugs/engine/bug-a-skip-raised-a-stale-booking.md)
+- [A run that starts on busy cores stays narrow](bugs/engine/bug-a-start-on-busy-cores-stays-narrow.md)
 - [A `when` on a link with background traffic gave each plan its own digest](bugs/engine/bug-a-when-beside-background-gave-each-plan-a-digest.md)
 - [A busy worker was taken for a cut link](bugs/engine/bug-busy-worker-looked-like-a-cut.md)
 - [`core_at` changed the run](bugs/engine/bug-core-at-changed-the-run.md)
@@ -476,6 +485,7 @@ This page is written by tools/index-journal.
 - [A copy that was made in mid-run did not read](bugs/files/bug-a-copy-made-in-mid-run-did-not-read.md)
 - [A failed sync at a run's end was forgotten](bugs/files/bug-a-failed-sync-at-the-end-was-forgotten.md)
 - [A fetch gave up though each block had a sound copy](bugs/files/bug-a-fetch-gave-up-though-each-block-was-sound.md)
+- [A final file that had grown counted as a copy](bugs/files/bug-a-final-file-that-had-grown-counted-as-a-copy.md)
 - [A full disk took new names, and fallocate forgot a size](bugs/files/bug-a-full-disk-took-new-names.md)
 - [A guest's link displaced the user's folder](bugs/files/bug-a-guests-link-displaced-the-users-folder.md)
 - [A disk that a `when` or a pick healed stayed stalled](bugs/files/bug-a-healed-disk-stayed-stalled.md)
@@ -487,6 +497,7 @@ This page is written by tools/index-journal.
 - [A resume without a majority changed the folder's cluster file](bugs/files/bug-a-refused-resume-changed-the-cluster-file.md)
 - [Disks that lost only their last commit took back what was saved](bugs/files/bug-a-rollback-of-one-commit-went-unseen.md)
 - [A run that left less did not fit at its end](bugs/files/bug-a-run-that-left-less-did-not-fit.md)
+- [A second fetch kept the first one's link](bugs/files/bug-a-second-fetch-kept-the-first-ones-link.md)
 - [A synchronous write that ended short was never synced](bugs/files/bug-a-short-synchronous-write-was-not-synced.md)
 - [A slow disk outlasted its `for`](bugs/files/bug-a-slow-disk-outlasted-its-for.md)
 - [A stalled disk held no process](bugs/files/bug-a-stalled-disk-held-no-process.md)
@@ -916,6 +927,7 @@ This page is written by tools/index-journal.
 ## bugs/study
 
 - [A moved study called another study's hosts](bugs/study/bug-a-moved-study-called-anothers-hosts.md)
+- [A received folder put its state anywhere](bugs/study/bug-a-received-folder-put-its-state-anywhere.md)
 - [A study kept runs whose sync had failed, and removed sound ones](bugs/study/bug-a-study-kept-runs-whose-sync-failed.md)
 - [A study of a Compose file mixed two builds of an image](bugs/study/bug-a-study-mixed-two-builds-of-an-image.md)
 - [A study that was moved with its scenario was refused](bugs/study/bug-a-study-that-moved-with-its-scenario-was-refused.md)
@@ -1025,6 +1037,7 @@ This page is written by tools/index-journal.
 - [A VM's script did not start on a failing disk](bugs/vm/bug-a-vms-script-did-not-start-on-a-failing-disk.md)
 - [A VM's wild pointers read the host's stack and clock](bugs/vm/bug-a-vms-wild-pointers-read-the-host.md)
 - [In a VM, a write parted a file from its hard links](bugs/vm/bug-a-vms-write-parted-hard-links.md)
+- [A file of an earlier VM recipe stayed in the build folder](bugs/vm/bug-an-earlier-recipes-file-stayed-in-the-build.md)
 - [A VM's ext4 confirmed writes that it had not saved](bugs/vm/bug-ext4-confirmed-writes-after-errors.md)
 - [A fork that failed for lack of memory panicked a VM](bugs/vm/bug-failed-fork-panicked-a-vm.md)
 - [A VM that was killed with a full disk came back read-only](bugs/vm/bug-full-vm-disk-came-back-read-only.md)
@@ -1104,6 +1117,7 @@ This page is written by tools/index-journal.
 - [The dropped promises, and the manual's contradictions](releases/dropped-promises-and-contradictions.md)
 - [The figures of 0.3.0 and 0.7.0](releases/earlier-figures.md)
 - [The speed and memory of single parts, up to 0.8.0](releases/figures-of-parts.md)
+- [The figures of the unreleased 0.16.0](releases/figures-of-the-unreleased-0.16.0.md)
 - [Figures up to 0.13.0](releases/figures-up-to-0.13.0.md)
 - [What 0.13.0 left undone](releases/left-undone-at-0.13.0.md)
 - [The list of promises](releases/list-of-promises.md)

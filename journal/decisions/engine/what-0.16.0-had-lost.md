@@ -37,3 +37,9 @@ So three suspects got a switch each (d4779530, which the next commit takes back)
 | The new build with none | 1.55, 1.58, 1.50 |
 
 The loss is 3 to 4%, and no switch stands out from the noise. A checkpoint holds the clock for 0.53 to 0.77 s where it held it for 0.46 to 0.50, which is about 1% of the loaded phase. We keep that, since the keyed names mend a wrong result and the borrowing lets corvid-repair fit.
+
+## The code that landed
+[The manual](../../../docs/performance.md#one-machine) has three more rounds, on d344b231. corvid-wan and corvid-dc showed no loss there.
+
+**The whole mesh is 7% slower by the medians, so its target of 5% is missed.** Its two calm runs lie within the range of 0.15.0's three. The likely cause is its width: it starts on eight workers where it had fifteen, and takes 43% less CPU time.
+[Timed side by side](idle-cores.md#options), that had cost 2%, and the shorter runs above, on a disturbed machine, were faster for it. We did not try twelve, since the figure came too late to test other plans.
