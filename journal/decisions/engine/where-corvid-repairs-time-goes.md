@@ -163,3 +163,35 @@ We guessed that sleeping cores woke slowly, and kept all of them awake for 9 s w
 A second run, of 8d8cb121, was to settle it. The hypervisor took 16% of the cores during its load, which then had a slowdown of 91 against 41. We stopped it at 35.5 virtual seconds, after 15 minutes, since it could not have ended in the time that we had the machine.
 
 What stands in the way is unchanged: the workers work for 11% of the repair, and every stall of one core stops them all. The limit for those 39.5 virtual seconds is 66 s, or a slowdown of 1.7.
+
+## The full size, on the code that landed
+
+aa4c7ae4 ran the same command on 32 cores with 125 GB of memory, at the usual priority. A linter and unit tests used three cores at the lowest priority for most of its first ten minutes, and nothing ran beside the repair itself.
+It passed its three checks and `verify` with the digest 3a1fe3bc…, over 739 million packets. Sampled every 5 s, the machine's memory grew by at most 91 GB, and its disk by 58 GB. Ceph marked the rack out after 19.8 s, and healed after 37.8 s.
+An earlier try [started on busy cores](../../bugs/engine/bug-a-start-on-busy-cores-stays-narrow.md), and was stopped in its load.
+
+| | Starting | Loading | Before the loss | Until the OSDs are out | While data moves | Reading back | Saving the results | The whole run |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Virtual s | 24.7 | 15.6 | 10.0 | 19.8 | 18.0 | 2.2 | 0.0 | 90.3 |
+| Wall s | 225.0 | 519.9 | 68.5 | 131.8 | 227.4 | 45.1 | 28.0 | 1245.7 |
+| Slowdown | 9.11 | 33.24 | 6.85 | 6.66 | 12.63 | 20.44 |  | 13.79 |
+| The limit, s | 56.7 | 148.6 | 7.0 | 14.1 | 30.4 | 8.3 | 8.8 | 274.0 |
+| Half of the workers done, s | 78.6 | 225.5 | 10.7 | 21.2 | 48.4 | 13.4 | 10.3 | 409.9 |
+| 90% done, s | 88.1 | 238.6 | 11.9 | 22.6 | 51.6 | 14.5 | 10.4 | 427.3 |
+| The last done, s | 107.0 | 240.5 | 12.6 | 27.9 | 53.4 | 14.8 | 10.4 | 458.8 |
+| Workers: computing | 27% | 25% | 8% | 10% | 12% | 14% | 0% | 20% |
+| Workers: forwarding packets | 0% | 7% | 1% | 1% | 2% | 3% | 0% | 4% |
+| Workers: writing records and checkpoints | 2% | 2% | 3% | 1% | 2% | 4% | 98% | 3% |
+| Workers: waiting for their own host's | 34% | 36% | 44% | 43% | 43% | 40% | 1% | 38% |
+| Workers: waiting for other hosts' workers | 36% | 31% | 44% | 44% | 42% | 38% | 1% | 36% |
+| Workers: waiting for the coordinator | 0% | 0% | 0% | 0% | 0% | 0% | 0% | 0% |
+| Cores: agents sending, hashing and copying | 3% | 3% | 5% | 3% | 3% | 4% | 4% | 3% |
+| Cores: waiting for a disk | 1% | 1% | 1% | 1% | 1% | 1% | 2% | 1% |
+| Cores: stolen by a hypervisor | 2% | 0% | 0% | 0% | 0% | 0% | 0% | 1% |
+| The clock waited for | programs 61%, kernel 16%, pricing 5%, keeping_step 5% | kernel 37%, programs 36%, network 17%, keeping_step 6% | programs 49%, kernel 20%, keeping_step 13%, checkpoints 5% | programs 55%, kernel 21%, keeping_step 13%, network 4% | programs 41%, kernel 38%, keeping_step 10%, network 5% | kernel 43%, programs 31%, network 9%, keeping_step 8% | finishing 99% | programs 43%, kernel 30%, network 9%, keeping_step 7% |
+| Of that, for guests | mon 7%, pool 4% |  |  | osd511 3% |  |  |  | mon 1% |
+| Why the last worker was last | Waiting for others | Waiting for others | Waiting for others | Waiting for others | Waiting for others | Waiting for others | Waiting for others | Waiting for others |
+
+**From the loss until healed the slowdown was 9.5, so the target of 15 is met, and the aim of 5 is not.** It is one run. No change was aimed at this workload since the 16.7 above, so we put the gain down to a machine from which no hypervisor took cores.
+
+The limit for those 37.8 virtual seconds is 44.5 s, or a slowdown of 1.2. Workers work for about 14% of them, there is no long tail, and the clock waits for one guest's program or kernel for over three quarters of the time. So what stands in the way is as before.
