@@ -978,6 +978,7 @@ This page is written by tools/index-journal.
 ## bugs/tests
 
 - [A starved host was lost before the killed one](bugs/tests/bug-a-starved-host-was-lost-before-the-killed-one.md)
+- [A test rewrote a program that its run was reading](bugs/tests/bug-a-test-rewrote-a-program-that-a-run-was-reading.md)
 - [An updated Debian could not build simclock](bugs/tests/bug-an-updated-debian-could-not-build.md)
 - [A test waited 300 s for a library that was not built](bugs/tests/bug-test-waited-for-a-library-that-was-not-built.md)
 - [Tests shared the folder that pytest was started in](bugs/tests/bug-tests-shared-the-folder-they-were-started-in.md)

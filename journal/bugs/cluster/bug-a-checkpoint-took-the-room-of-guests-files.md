@@ -10,3 +10,5 @@ The test is `test_a_later_checkpoint_leaves_room_for_the_files_that_an_earlier_o
 The test is `StoreErrors.AFinishedPackKeepsNoRoomPastItsEnd`. It sets the room aside itself, so that it needs no XFS.
 
 **Cost.** One more system call for each pack. On a tight disk, a later checkpoint is dropped a little sooner.
+
+**A rest is still open.** At a load of over 100, the case failed once more with `does not fit`, and was right in the four tries after that. It was not traced, and has no test.

@@ -92,7 +92,9 @@ def flips_in(run):
 def test_corruption_is_silent_lasting_and_told_in_the_summary(simclock, outage):
     corrupt = {"at": "2s", "corrupt": "a", "files": "d*/*.log", "bits": 40}
     events = [*outage, corrupt, {"at": "4s", "kill": "a", "for": "100ms"}]
-    runs = [simclock.start(scenario_of(simclock, kind, "corrupt", events)) for kind in KINDS]
+    # Each scenario writes the program anew, which a run that had started might then read in part.
+    scenarios = [scenario_of(simclock, kind, "corrupt", events) for kind in KINDS]
+    runs = [simclock.start(scenario) for scenario in scenarios]
     for run in runs:
         flips = flips_in(run.wait())
         assert len(flips) == 40
