@@ -18,7 +18,7 @@
 namespace simclock::cluster {
 
 // Comes first in a greeting, and changes whenever any message does.
-inline constexpr uint32_t kWireVersion = 15;
+inline constexpr uint32_t kWireVersion = 16;
 
 // Answered with Facts. The caller may then hang up, or send Join.
 struct Inquiry {

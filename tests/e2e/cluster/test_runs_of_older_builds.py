@@ -7,7 +7,7 @@ import pytest
 
 from support.harness import SIMCLOCK
 from support.recovering import until
-from support.releases import OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, RELEASED
+from support.releases import OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0, RELEASED
 from support.tickers import TICKERS, check_result
 
 OF_0_9_0, OF_0_10_0, OF_0_11_0 = "format-1-agents-6-segments-7", "format-1-agents-7", "format-1-agents-8"
@@ -26,7 +26,7 @@ def upgraded(make_rig, release):
 
 
 @pytest.mark.parametrize("verb, status", [("collect", 0), ("attach", 1)])
-@pytest.mark.parametrize("release", [OF_0_10_0, OF_0_11_0, OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0])
+@pytest.mark.parametrize("release", [OF_0_10_0, OF_0_11_0, OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0])
 def test_a_detached_run_that_they_had_stopped_opens_whole(simclock, make_rig, release, verb, status):
     rig, before = upgraded(make_rig, release)
     rig.kill_agent(0)
@@ -37,7 +37,7 @@ def test_a_detached_run_that_they_had_stopped_opens_whole(simclock, make_rig, re
     run.verify()
 
 
-@pytest.mark.parametrize("release", [OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0])
+@pytest.mark.parametrize("release", [OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0])
 def test_the_sealed_ledgers_in_their_logs_open_without_any_vote(simclock, make_rig, release):
     """A seal hashes the hosts, as that release stored them."""
     rig, before = upgraded(make_rig, release)
@@ -51,7 +51,7 @@ def test_the_sealed_ledgers_in_their_logs_open_without_any_vote(simclock, make_r
         assert run.summary[key] == before[key], key
 
 
-@pytest.mark.parametrize("release", [OF_0_9_0, OF_0_10_0, OF_0_11_0, OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0])
+@pytest.mark.parametrize("release", [OF_0_9_0, OF_0_10_0, OF_0_11_0, OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0])
 def test_attach_advises_no_resume_and_sigterm_waits_for_none(simclock, make_rig, release):
     rig, before = upgraded(make_rig, release)
     folder = simclock.fresh_path("results")
