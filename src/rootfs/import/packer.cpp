@@ -54,10 +54,42 @@ FlatTree::Member member_of(archive_entry* header, const std::string& name) {
           linked != nullptr};
 }
 
+constexpr size_t kRecordBytes = 512;
+
+// A tar's reader takes any record of zeros for the end, and so it does the end of its input between two members.
+// Without a digest, only what follows the last member tells whether that was the true end.
+class EndCheck {
+ public:
+  Stream watching(Stream input) {
+    return [this, input = std::move(input)] {
+      const ByteView piece = input();
+      if (const auto last = std::find_if(piece.rbegin(), piece.rend(), std::identity{}); last != piece.rend()) {
+        zeros_from_ = size_ + (piece.rend() - last);
+      }
+      size_ += piece.size();
+      return piece;
+    };
+  }
+
+  // Call it once all of the input has passed.
+  void require_end_at(uint64_t end) const {
+    if (zeros_from_ > end) {
+      throw InputError(fmt::format("it is damaged: its tar has a header of zeros at byte {}, with more after it", end));
+    }
+    if (size_ < end + kRecordBytes) {
+      throw InputError("it is damaged: its tar was cut short, and lacks the zeros that end one");
+    }
+  }
+
+ private:
+  uint64_t size_ = 0;
+  uint64_t zeros_from_ = 0;
+};
+
 // `umoci insert` ends a layer with the last byte of its last file, and Docker takes that. Only a digest can then tell
 // whether the layer was cut short.
 Stream padded_to_a_record(Stream input) {
-  static constexpr std::array<uint8_t, 512> kRecord{};
+  static constexpr std::array<uint8_t, kRecordBytes> kRecord{};
   return [input = std::move(input), size = uint64_t{0}]() mutable {
     ByteView piece = input();
     piece = piece.empty() ? ByteView(kRecord).first(-size % kRecord.size()) : piece;
@@ -135,10 +167,16 @@ class Packer {
     const auto unpacker = Unpacker::of_compressed(as_stored.stream());
     DigestCheck plain(plain_digest == stored_digest ? "" : plain_digest, unpacker->contents());
     const bool has_digest = !stored_digest.empty() || !plain_digest.empty();
-    const auto tar = Unpacker::of_tar(has_digest ? padded_to_a_record(plain.stream()) : plain.stream());
+    EndCheck end;
+    const Stream bytes = has_digest ? padded_to_a_record(plain.stream()) : end.watching(plain.stream());
+    const auto tar = Unpacker::of_tar(bytes);
     while (archive_entry* header = tar->next()) {
       const std::string name = text_or_empty(archive_entry_pathname(header));
       blame_member(name, [&] { add(member_of(header, name), tar->contents()); });
+    }
+    if (!has_digest) {
+      drain(bytes);
+      end.require_end_at(tar->place_of_header());
     }
     plain.finish();
     as_stored.finish();

@@ -3,64 +3,17 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <zstd.h>
 
 #include <array>
 
 #include "base/error.h"
+#include "rootfs/import/decompression.h"
 
 namespace simclock::rootfs {
 namespace {
 
-constexpr size_t kPieceBytes = 256 << 10;
 // Small, since a search through an archive reads one after each header.
 constexpr size_t kTarReadBytes = 64 << 10;
-
-bool is_zstd(ByteView start) {
-  const uint32_t magic = start.size() < sizeof magic ? 0 : load<uint32_t>(start.data());
-  return magic == ZSTD_MAGICNUMBER || (magic & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START;
-}
-
-// libarchive cannot be told to take the windows of `zstd --long=28` and above, which Docker does.
-class ZstdReader {
- public:
-  explicit ZstdReader(Stream input) : input_(std::move(input)) {
-    ZSTD_DCtx_setParameter(state_.get(), ZSTD_d_windowLogMax, ZSTD_dParam_getBounds(ZSTD_d_windowLogMax).upperBound);
-  }
-
-  ByteView operator()() {
-    ZSTD_outBuffer out{piece_.data(), piece_.size(), 0};
-    while (out.pos == 0) {
-      rest_ = rest_.empty() ? input_() : rest_;
-      if (rest_.empty() && !is_within_frame_) {
-        break;
-      }
-      ZSTD_inBuffer in{rest_.data(), rest_.size(), 0};
-      const size_t status = ZSTD_decompressStream(state_.get(), &out, &in);
-      if (ZSTD_isError(status) != 0 || (rest_.empty() && out.pos == 0)) {
-        throw InputError(fmt::format("it is damaged ({})", rest_.empty() ? "cut short" : ZSTD_getErrorName(status)));
-      }
-      is_within_frame_ = status != 0;
-      rest_ = rest_.subspan(in.pos);
-    }
-    return ByteView(piece_).first(out.pos);
-  }
-
- private:
-  Stream input_;
-  std::shared_ptr<ZSTD_DCtx> state_{ZSTD_createDCtx(), ZSTD_freeDCtx};
-  Bytes piece_ = Bytes(kPieceBytes);
-  ByteView rest_;
-  bool is_within_frame_ = false;
-};
-
-Stream without_zstd(Stream input) {
-  const ByteView first = input();
-  Stream whole = [input = std::move(input), start = first]() mutable {
-    return start.empty() ? input() : std::exchange(start, {});
-  };
-  return is_zstd(first) ? Stream(ZstdReader(std::move(whole))) : whole;
-}
 
 }  // namespace
 
@@ -93,7 +46,7 @@ Unpacker::Unpacker() : archive_(archive_read_new(), archive_read_free), piece_(k
 
 std::unique_ptr<Unpacker> Unpacker::of_tar(const std::filesystem::path& file) {
   if (is_zstd(stream_of(file)())) {
-    auto unpacker = of_tar(without_zstd(stream_of(file)));
+    auto unpacker = of_tar(without_zstd_or_gzip(stream_of(file)));
     unpacker->is_compressed_ = true;
     return unpacker;
   }
@@ -116,7 +69,7 @@ std::unique_ptr<Unpacker> Unpacker::of_compressed(Stream input) {
   std::unique_ptr<Unpacker> unpacker(new Unpacker);
   unpacker->allow_compression();
   archive_read_support_format_raw(unpacker->archive_.get());
-  unpacker->open(without_zstd(std::move(input)));
+  unpacker->open(without_zstd_or_gzip(std::move(input)));
   unpacker->next();
   return unpacker;
 }
@@ -163,6 +116,8 @@ archive_entry* Unpacker::next() {
   unread_ = has_ended_ ? 0 : archive_entry_size(entry);
   return has_ended_ ? nullptr : entry;
 }
+
+uint64_t Unpacker::place_of_header() const { return archive_read_header_position(archive_.get()); }
 
 Stream Unpacker::contents() {
   return [this, has_data = !has_ended_]() mutable {

@@ -19,6 +19,7 @@ namespace simclock::rootfs {
 
 // Gives the next piece, which lasts until the next call. It is empty at the end.
 using Stream = std::function<ByteView()>;
+inline constexpr size_t kPieceBytes = 256 << 10;
 
 FileDescriptor open_to_read(const std::filesystem::path& file);
 Stream stream_of(const std::filesystem::path& file);
@@ -35,6 +36,8 @@ class Unpacker {
 
   // Null after the last.
   archive_entry* next();
+  // Where the last `next` began to read, in the archive without its compression.
+  [[nodiscard]] uint64_t place_of_header() const;
   // Of the last that `next` gave.
   Stream contents();
   [[nodiscard]] bool is_compressed() const { return is_compressed_; }

@@ -1,6 +1,7 @@
 """Every form in which an image ships, how its layers add up, and what is refused."""
 
 import gzip
+import io
 import json
 import os
 import shutil
@@ -184,6 +185,38 @@ def test_a_tar_of_a_root_file_system_is_an_image(simclock, prefix, pack):
 def test_a_tar_of_a_root_file_system_that_was_cut_short_is_refused(simclock):
     (simclock.folder / "cut.tar").write_bytes(root_file_system("./")[:100_000])
     assert "cut.tar: " in refusal(simclock, "cut.tar")
+
+
+def last_header_of(tar):
+    return tarfile.open(fileobj=io.BytesIO(tar)).getmembers()[-1].offset
+
+
+def with_a_flipped_bit(tar):
+    stored = gzip.compress(tar, 0)
+    at = stored.index(b"one\0\0\0\0")
+    return stored[:at] + b"n" + stored[at + 1 :]
+
+
+DAMAGE = {
+    "a flipped bit under gzip": with_a_flipped_bit,
+    "gzip without its CRC": lambda tar: gzip.compress(tar, 1)[:-8],
+    "a second gzip member without its start": lambda tar: gzip.compress(tar[: last_header_of(tar)], 1) + b"?" * 99,
+    "a zeroed header": lambda tar: tar[: last_header_of(tar) - 1024] + bytes(1024) + tar[last_header_of(tar) :],
+    "a cut between members": lambda tar: tar[: last_header_of(tar)],
+}
+
+
+@pytest.mark.parametrize("damage", DAMAGE)
+def test_a_damaged_tar_of_a_root_file_system_is_refused(simclock, damage):
+    (simclock.folder / "bad.tar").write_bytes(DAMAGE[damage](root_file_system("./")))
+    assert "it is damaged" in refusal(simclock, "bad.tar").partition("bad.tar: ")[2]
+
+
+@pytest.mark.parametrize("last_size", [0, 1, 511, 512, 513])
+def test_gzip_may_have_several_members_and_padding(simclock, last_size):
+    tar = tar_of([*busybox_layer(), file("last", "x" * last_size)])
+    (simclock.folder / "good.tgz").write_bytes(gzip.compress(tar[:9999], 1) + gzip.compress(tar[9999:], 1) + bytes(700))
+    assert simclock.run(scenario_of("good.tgz", "wc -c </last")).stdout("box") == f"{last_size}\n"
 
 
 def test_an_image_that_holds_a_clusters_key_is_refused(simclock):
