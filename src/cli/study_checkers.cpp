@@ -1,6 +1,8 @@
 #include "cli/study_checkers.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <deque>
 
@@ -19,26 +21,38 @@ namespace {
 namespace fs = std::filesystem;
 using cluster::Summary;
 
-// The nearest first, since a scenario may lie in a home folder.
-std::vector<fs::path> files_near(const fs::path& home) {
-  constexpr size_t kMostEntries = 20'000;
-  std::vector<fs::path> files;
+// Adds the files in and below `home`, but for those of results. False if there are too many, as in a home folder.
+bool add_files_near(const fs::path& home, StudyCheckers::ChangeTimes& times) {
+  constexpr size_t kMostEntries = 200'000;
+  std::set<std::pair<dev_t, ino_t>> passed_over;
+  struct stat status {};
+  for (const int output : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (fstat(output, &status) == 0) {
+      passed_over.emplace(status.st_dev, status.st_ino);
+    }
+  }
   std::error_code closed;
-  std::deque folders{home};
-  for (size_t entries = 0; !folders.empty() && entries < kMostEntries; folders.pop_front()) {
-    for (fs::directory_iterator entry(folders.front(), closed), end; entry != end; entry.increment(closed), ++entries) {
+  size_t entries = 0;
+  for (std::deque folders{home}; !folders.empty(); folders.pop_front()) {
+    for (fs::directory_iterator entry(folders.front(), closed), end; entry != end; entry.increment(closed)) {
       const fs::path& path = entry->path();
-      if (entry->is_regular_file(closed)) {
-        if (!fs::equivalent(path, "/dev/stdout", closed) && !fs::equivalent(path, "/dev/stderr", closed)) {
-          files.push_back(path);
-        }
-      } else if (entry->is_directory(closed) && !path.filename().native().starts_with('.') &&
-                 !fs::exists(path / "summary.json", closed) && !fs::exists(path / study::kStudyFile, closed)) {
+      if (++entries > kMostEntries) {
+        return false;
+      }
+      if (stat(path.c_str(), &status) != 0 || passed_over.contains({status.st_dev, status.st_ino})) {
+        continue;
+      }
+      // An installer may give a file its old time of writing, but not its old time of change.
+      if (S_ISREG(status.st_mode)) {
+        times[path] = {status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+      } else if (S_ISDIR(status.st_mode) && !fs::exists(path / "summary.json", closed) &&
+                 !fs::exists(path / study::kStudyFile, closed)) {
+        passed_over.emplace(status.st_dev, status.st_ino);  // A link may lead back to it.
         folders.push_back(path);
       }
     }
   }
-  return files;
+  return true;
 }
 
 // Of one that is damaged, the table says so.
@@ -59,24 +73,19 @@ StudyCheckers::StudyCheckers(const study::Study& study, fs::path folder, const f
       old_home_(without_dots(old_scenario_file.parent_path())),
       home_(without_dots(fs::path(study.scenario_file).parent_path())),
       interrupts_(std::move(interrupts)),
-      written_at_(look_at_files()) {}
+      changed_at_(look_at_files()) {}
 
-StudyCheckers::WriteTimes StudyCheckers::look_at_files() const {
+std::optional<StudyCheckers::ChangeTimes> StudyCheckers::look_at_files() const {
   std::set<std::string> folders = study_.checker_folders;
   if (!folders.empty()) {
     folders.insert(home_);  // The scenario may have moved.
   }
-  WriteTimes times;
-  std::error_code gone;
-  for (const std::string& folder : folders) {
-    for (const fs::path& file : files_near(folder)) {
-      times[file] = fs::last_write_time(file, gone);
-    }
-  }
-  return times;
+  ChangeTimes times;
+  const bool has_seen_all = std::ranges::all_of(folders, [&](const auto& each) { return add_files_near(each, times); });
+  return has_seen_all ? std::optional(std::move(times)) : std::nullopt;
 }
 
-bool StudyCheckers::may_have_changed() const { return look_at_files() != written_at_; }
+bool StudyCheckers::may_have_changed() const { return !changed_at_ || look_at_files() != changed_at_; }
 
 void StudyCheckers::take_verdicts_back(const fs::path& results) const {
   cluster::ResultsFolder folder(results);

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "study/study.h"
@@ -13,19 +14,20 @@ namespace simclock::cli {
 // verdict of an earlier command's is kept. See journal/decisions/verdict/verdicts-and-their-inputs.md.
 class StudyCheckers {
  public:
+  using ChangeTimes = std::map<std::string, std::pair<time_t, int64_t>>;
+
   // `old_scenario_file` is where the study's earlier runs had it.
   StudyCheckers(const study::Study& study, std::filesystem::path folder, const std::filesystem::path& old_scenario_file,
                 std::function<int()> interrupts);
 
   // Runs the commands of all runs that have ended. Throws, and changes nothing, if one's folder is no longer whole.
   void judge_again() const;
-  // Whether a file near a checker, and so perhaps a part of it, has come, gone or changed since this was made.
+  // Whether a file near a checker, and so perhaps a part of it, may have come, gone or changed since this was made.
   [[nodiscard]] bool may_have_changed() const;
 
  private:
-  using WriteTimes = std::map<std::filesystem::path, std::filesystem::file_time_type>;
-
-  [[nodiscard]] WriteTimes look_at_files() const;
+  // Nothing if there are too many.
+  [[nodiscard]] std::optional<ChangeTimes> look_at_files() const;
   void take_verdicts_back(const std::filesystem::path& results) const;
 
   const study::Study& study_;
@@ -33,7 +35,7 @@ class StudyCheckers {
   std::filesystem::path old_home_;
   std::filesystem::path home_;
   std::function<int()> interrupts_;
-  WriteTimes written_at_;
+  std::optional<ChangeTimes> changed_at_;
 };
 
 }  // namespace simclock::cli

@@ -19,18 +19,19 @@
 #include "cluster/coordinator/gathering/sighting_comparison.h"
 #include "cluster/coordinator/resuming/changed_files.h"
 #include "cluster/store/disk.h"
+#include "rootfs/import/image.h"
 #include "study/study.h"
 
 namespace simclock::study {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, files, places, of_hosts, traits, sightings, meanings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, files, places, of_hosts, traits, sightings, meanings, links, images)
 
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array kPartsWithPaths{&Inputs::files, &Inputs::places, &Inputs::of_hosts, &Inputs::sightings,
-                                     &Inputs::meanings};
+constexpr std::array kPartsWithPaths{&Inputs::files,    &Inputs::places, &Inputs::of_hosts, &Inputs::sightings,
+                                     &Inputs::meanings, &Inputs::links,  &Inputs::images};
 
 // JSON holds only UTF-8, and a file's name may be any bytes.
 std::string escaped(std::string_view path) {
@@ -69,13 +70,31 @@ std::optional<std::string> find_difference(const Inputs::Hashes& some, const Inp
   return std::nullopt;
 }
 
+uint64_t hash_of_link(const fs::path& link) {
+  std::error_code is_no_link;
+  return hash64(as_view(fs::read_symlink(link, is_no_link).native()));
+}
+
+bool is_image(const rootfs::Origin& origin, uint64_t hash) try {
+  return hash64(as_view(rootfs::open_image(origin)->packed().file.filename().native())) == hash;
+} catch (const InputError&) {
+  return false;
+}
+
 }  // namespace
 
 InputBook::InputBook(fs::path study_folder, fs::path scenario_file)
     : folder_(std::move(study_folder)), scenario_file_(std::move(scenario_file)) {}
 
+std::string InputBook::key_of(const fs::path& path) const {
+  const std::string beside = scenario_file_.parent_path() / "";
+  const std::string& text = path.native();
+  const bool is_beside = text.starts_with(beside) && text.size() > beside.size() && text[beside.size()] != '/';
+  return path == scenario_file_ ? "" : text.substr(is_beside ? beside.size() : 0);
+}
+
 fs::path InputBook::path_of(const std::string& key) const {
-  return key.empty() ? scenario_file_ : scenario_file_.parent_path() / key;
+  return key.empty() ? scenario_file_ : scenario_file_.parent_path() / key.substr(0, key.find('\0'));
 }
 
 // A folder counts by the names in it, and a file by its contents. Guests see the modes of both.
@@ -100,17 +119,21 @@ uint64_t InputBook::hash_of(const fs::path& path) const {
 }
 
 Inputs InputBook::describe(const scenario::InputsRead& read, Inputs::Hashes of_hosts, Inputs::Hashes traits) const {
-  const std::string beside = scenario_file_.parent_path() / "";
   Inputs inputs{.of_hosts = std::move(of_hosts), .traits = std::move(traits)};
   std::map<std::string, uint64_t> hashes;
   for (const fs::path& path : read.paths) {
     const std::string& text = path.native();
-    const bool is_beside = text.starts_with(beside) && text.size() > beside.size() && text[beside.size()] != '/';
-    inputs.files[path == scenario_file_ ? "" : text.substr(is_beside ? beside.size() : 0)] = hashes[text] =
-        hash_of(path);
-    if (is_beside && path != scenario_file_) {
+    const std::string key = key_of(path);
+    inputs.files[key] = hashes[text] = hash_of(path);
+    if (!key.empty() && key != text) {
       inputs.places[text] = hashes[text];
     }
+  }
+  for (const fs::path& link : read.links) {
+    inputs.links[key_of(link)] = hash_of_link(link);
+  }
+  for (const auto& [origin, packed] : read.images) {
+    inputs.images[key_of(origin.first) + '\0' + origin.second] = hash64(as_view(packed));
   }
   for (const auto& [key, path] : read.aliases) {
     if (const auto itself = hashes.find(path); itself != hashes.end()) {
@@ -135,7 +158,9 @@ Inputs InputBook::read() const try {
     return {};
   }
   auto json = nlohmann::json::parse(read_file(file));
-  json.emplace("places", nlohmann::json::object());  // 0.4.0 wrote none.
+  for (const char* part : {"places", "links", "images"}) {  // Earlier releases lack some.
+    json.emplace(part, nlohmann::json::object());
+  }
   return with_keys(json.get<Inputs>(), unescaped);
 } catch (const std::invalid_argument&) {
   throw InputError(fmt::format("{} is damaged: a path in it has a stray '%'", (folder_ / kInputsFile).string()));
@@ -218,6 +243,16 @@ std::optional<fs::path> InputBook::find_changed(bool is_host) const {
   const Inputs known = read();
   for (const auto& [key, hash] : known.files) {
     if (hash_of(path_of(key)) != hash) {
+      return without_dots(path_of(key));
+    }
+  }
+  for (const auto& [key, hash] : known.links) {
+    if (hash_of_link(path_of(key)) != hash) {
+      return path_of(key).lexically_normal();
+    }
+  }
+  for (const auto& [key, hash] : known.images) {
+    if (!is_image({path_of(key), key.substr(key.find('\0') + 1)}, hash)) {
       return without_dots(path_of(key));
     }
   }

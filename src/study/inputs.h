@@ -35,6 +35,10 @@ struct Inputs {
   Hashes sightings;
   // Which files the scenario's names stood for.
   Hashes meanings;
+  // Where the symbolic links lead that are sent as links. Their paths are as those of `files`.
+  Hashes links;
+  // By such a path, a zero byte, and the image's name there.
+  Hashes images;
 };
 
 class InputBook {
@@ -62,6 +66,7 @@ class InputBook {
   // A library that guests have looked up, and that this machine's loader would now find elsewhere.
   [[nodiscard]] std::optional<std::filesystem::path> find_other_library() const;
   [[nodiscard]] Inputs read() const;
+  [[nodiscard]] std::string key_of(const std::filesystem::path& path) const;
   [[nodiscard]] std::filesystem::path path_of(const std::string& key) const;
   [[nodiscard]] uint64_t hash_of(const std::filesystem::path& path) const;
 

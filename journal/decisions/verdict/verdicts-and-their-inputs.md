@@ -22,4 +22,4 @@ A study asks the same after its runs, before it gives status 0. We first asked b
 
 All old verdicts are taken back before the first new one is made, so a crash cannot leave a mixture.
 
-A change during one command is seen by the times of the nearest 20,000 files below the scenario's folder, and all runs are then judged once more. A change elsewhere during that command is seen only by the next `resume`.
+A change during one command is seen by the times of the files below the scenario's folder, and all runs are then judged once more. A change elsewhere during that command is seen only by the next `resume`.

@@ -47,6 +47,18 @@ void InputLog::note_alias(const std::string& key, const fs::path& path) {
   }
 }
 
+void InputLog::note_link(const fs::path& path) {
+  if (current_log != nullptr) {
+    current_log->read_.links.insert(fs::absolute(path));
+  }
+}
+
+void InputLog::note_image(const fs::path& path, const std::string& name, const std::string& packed) {
+  if (current_log != nullptr) {
+    current_log->read_.images[{fs::absolute(path), name}] = packed;
+  }
+}
+
 bool InputLog::is_output(const fs::path& path) {
   std::error_code absent;
   return current_log != nullptr && fs::equivalent(path, current_log->output_, absent);

@@ -16,6 +16,10 @@ struct InputsRead {
   std::map<std::string, std::string> meanings;
   // Likewise, for names that may lead to another copy from another folder. What was read there must be the same.
   std::map<std::string, std::filesystem::path> aliases;
+  // Symbolic links that are sent as links.
+  std::set<std::filesystem::path> links;
+  // The name of each image's packed file, by its origin's path and its name there.
+  std::map<std::pair<std::filesystem::path, std::string>, std::string> images;
 };
 
 // While it lives, it collects what loading reads on this thread.
@@ -34,6 +38,8 @@ class InputLog {
   static void note_meaning(const std::string& key, const std::string& file);
   static void note_absence(const std::filesystem::path& path);
   static void note_alias(const std::string& key, const std::filesystem::path& path);
+  static void note_link(const std::filesystem::path& path);
+  static void note_image(const std::filesystem::path& path, const std::string& name, const std::string& packed);
   static bool is_output(const std::filesystem::path& path);
   static bool is_made_output(const std::filesystem::path& path);
 

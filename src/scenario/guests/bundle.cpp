@@ -97,8 +97,7 @@ const std::string& Bundle::add_image(const rootfs::Origin& origin) {
                       origin.path.string()));
     }
     // By this a study knows that its runs have one image, without reading it again for each.
-    InputLog::note_meaning(
-        fmt::format("{}\nimage {}", origin.path.lexically_proximate(source_of(".")).string(), origin.name), name);
+    InputLog::note_image(origin.path, origin.name, image->packed().file.filename());
     add_entry(image->packed().file.parent_path(), kBundledImages);
     add_entry(image->packed().file, name);
     images_.emplace(name, image);
@@ -124,7 +123,7 @@ fs::path Bundle::name_for(const std::string& written) {
 }
 
 void Bundle::add_link(const fs::path& source, const fs::path& name) {
-  InputLog::note_meaning(source.lexically_proximate(source_of(".")).string() + "\nlink", fs::read_symlink(source));
+  InputLog::note_link(source);
   links_.insert(name);
   add_entry(source, name);
 }

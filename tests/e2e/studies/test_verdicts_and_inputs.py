@@ -1,6 +1,7 @@
 """What is used again is tied to what it was made from, and a study's failures can be found and repeated."""
 
 import fcntl
+import os
 import shlex
 import shutil
 import signal
@@ -10,6 +11,7 @@ import pytest
 from checker.evidence import read_progress
 from support.asserting import report, says
 from support.harness import wait_for
+from support.images import busybox_layer, file, tar_of
 from support.printing import shell
 from support.tables import rows_of
 
@@ -105,6 +107,35 @@ def test_a_checker_that_changes_in_mid_study_judges_every_run(simclock):
     scenario = judged_by(simclock, "status=$(cat limit); echo 1 >limit; exit $status")
     study = simclock.run(scenario, seeds="1..2", cores=4096, status=1)
     assert [row["verdict"] for row in rows_of(study)] == ["failed"] * 2
+
+
+def test_a_checker_that_changes_in_a_hidden_folder_and_keeps_its_time_judges_every_run(simclock):
+    scenario = judged_by(
+        simclock, "status=$(cat .venv/limit); echo 1 >.venv/limit; touch -d @0 .venv/limit; exit $status"
+    )
+    (hidden := scenario.with_name(".venv")).mkdir()
+    (hidden / "itself").symlink_to(".")
+    os.utime(scenario.with_name("limit").rename(hidden / "limit"), (0, 0))
+    study = simclock.run(scenario, seeds="1..2", cores=4096, status=1)
+    assert [row["verdict"] for row in rows_of(study)] == ["failed"] * 2
+
+
+@pytest.mark.parametrize("form", ["scenario", "compose"])
+def test_a_finished_study_does_not_pass_with_a_rebuilt_image(simclock, form):
+    def build(answer):
+        (images / "box.tar").write_bytes(tar_of([*busybox_layer(), file("answer", answer)]))
+
+    (images := simclock.folder / "images").mkdir()
+    build("fresh")
+    if form == "scenario":
+        study = simclock.run({"duration": "1s", "guests": {"g": {"image": "images/box.tar", "run": "true"}}}, seeds="1")
+    else:
+        project = {"services": {"g": {"image": "box", "command": "true"}}, "x-simclock": {"duration": "1s"}}
+        study = simclock.run(project, images=images, seeds="1")
+    build("fresh")
+    simclock("resume", study.dir)
+    build("stale")
+    assert "box.tar has changed since the study began" in simclock("resume", study.dir, status=2).stderr
 
 
 def test_a_study_does_not_pass_while_an_assertion_waits_for_a_missing_run(simclock):
