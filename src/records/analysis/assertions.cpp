@@ -181,6 +181,9 @@ Assertions read_assertions(const SavedRun& run, const std::vector<GuestId>& gues
     const std::string occasion = fmt::format("on {} at {} s", run.name_of(guest), seconds_text(at));
     try {
       for (const Json& report : reports_in(text)) {
+        if (report.contains("simclock_unheard")) {
+          throw std::invalid_argument("another file was moved or linked to the name sdk.jsonl; append to that instead");
+        }
         if (report.contains("antithesis_assert")) {
           add(assertions, assertion_in(report["antithesis_assert"], occasion));
         }

@@ -51,7 +51,9 @@ def test_the_sealed_ledgers_in_their_logs_open_without_any_vote(simclock, make_r
         assert run.summary[key] == before[key], key
 
 
-@pytest.mark.parametrize("release", [OF_0_9_0, OF_0_10_0, OF_0_11_0, OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0])
+@pytest.mark.parametrize(
+    "release", [OF_0_9_0, OF_0_10_0, OF_0_11_0, OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0]
+)
 def test_attach_advises_no_resume_and_sigterm_waits_for_none(simclock, make_rig, release):
     rig, before = upgraded(make_rig, release)
     folder = simclock.fresh_path("results")

@@ -201,3 +201,17 @@ def test_a_script_may_append_its_reports_to_sdk_jsonl(simclock, kind, folder):
     script = f"echo '{report(False)}' >>$ANTITHESIS_OUTPUT_DIR/sdk.jsonl; true"
     guest = shell(script, kind=kind, env={"ANTITHESIS_OUTPUT_DIR": folder} if folder else {})
     assert "was false" in finding(simclock, beside_a_sound_client(guest))
+
+
+@pytest.mark.parametrize("holds", [True, False])
+def test_a_report_is_heard_through_links_to_sdk_jsonl(simclock, kind, holds):
+    script = f"ln -s /tmp/sdk.jsonl first; ln -s first second; echo '{report(holds)}' >>second"
+    found = finding(simclock, beside_a_sound_client(shell(script, kind=kind)))
+    assert found.startswith("passed" if holds else "failed") and ("was false" in found) != holds
+
+
+@pytest.mark.parametrize("naming", ["mv", "ln", "ln -s"])
+def test_no_check_passes_once_another_file_is_named_sdk_jsonl(simclock, kind, naming):
+    script = f"cd /tmp; echo '{report(False)}' >reports; {naming} reports sdk.jsonl"
+    found = finding(simclock, beside_a_sound_client(shell(script, kind=kind)))
+    assert found.startswith("failed") and "moved or linked to the name sdk.jsonl" in found

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "events/process_notes.h"
+#include "guest/kernel/core/mailbox.h"
 #include "guest/kernel/files/calls/calls.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/volume.h"
@@ -14,6 +16,9 @@ namespace {
 constexpr std::string_view kLocalOutput = "ANTITHESIS_SDK_LOCAL_OUTPUT=";
 // Scripts, which have no SDK, append their reports to sdk.jsonl there.
 constexpr std::string_view kOutputFolder = "ANTITHESIS_OUTPUT_DIR=";
+constexpr std::string_view kReportsFile = "sdk.jsonl";
+
+std::string_view last_name_of(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
 std::shared_ptr<Node> make_voidstar(Kernel& kernel) {
   const auto file = kernel.files().volume().new_memory_file("libvoidstar.so", 0, 0);
@@ -35,19 +40,27 @@ void add_sdk_variables(const Kernel& kernel, std::vector<std::string>& environme
   }
 }
 
-std::shared_ptr<Node> sdk_outlet_for(Process& process, std::string_view path, int flags, bool is_there) {
+std::shared_ptr<Node> sdk_outlet_for(Process& process, std::string_view path, int flags, const Node* found) {
   if (!process.kernel().spec().reports_assertions || (flags & (O_PATH | O_DIRECTORY)) != 0) {
     return nullptr;
   }
-  const std::string_view name = path.substr(path.rfind('/') + 1);
   if ((flags & O_ACCMODE) == O_RDONLY) {
-    return is_there && name == "libvoidstar.so" ? make_voidstar(process.kernel()) : nullptr;
+    return found != nullptr && last_name_of(path) == "libvoidstar.so" ? make_voidstar(process.kernel()) : nullptr;
   }
-  if (name != "sdk.jsonl") {
+  if (last_name_of(path) != kReportsFile && (found == nullptr || found->name() != kReportsFile)) {
     return nullptr;
   }
   const auto device = find_node(process, AT_FDCWD, scenario::kAssertionDevice);
   return device ? *device : nullptr;
+}
+
+void note_new_name(Process& process, std::string_view old_path, std::string_view new_path) {
+  Kernel& kernel = process.kernel();
+  if (kernel.spec().reports_assertions && last_name_of(new_path) == kReportsFile &&
+      last_name_of(old_path) != kReportsFile) {
+    const events::AssertionNote note{process.origin, static_cast<uint32_t>(process.pid), "{\"simclock_unheard\":1}\n"};
+    kernel.outbox().add_note(kernel.now(), note.text());
+  }
 }
 
 }  // namespace simclock::kernel

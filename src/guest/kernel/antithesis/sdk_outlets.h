@@ -19,7 +19,11 @@ class Node;
 void add_sdk_variables(const Kernel& kernel, std::vector<std::string>& environment);
 
 // What to open in place of the file at `path`. Null for the file itself. The library stands in only for one that is
-// there, but a report is taken even where no file could be made for it.
-std::shared_ptr<Node> sdk_outlet_for(Process& process, std::string_view path, int flags, bool is_there);
+// `found`, but a report is taken even where no file could be made for it.
+std::shared_ptr<Node> sdk_outlet_for(Process& process, std::string_view path, int flags, const Node* found);
+
+// For each call that would link or move a file. What is written by its old name is never heard, so the records say so
+// if the new name is that of reports.
+void note_new_name(Process& process, std::string_view old_path, std::string_view new_path);
 
 }  // namespace simclock::kernel

@@ -4,6 +4,7 @@
 
 #include <cstdio>
 
+#include "guest/kernel/antithesis/sdk_outlets.h"
 #include "guest/kernel/files/calls/calls.h"
 #include "guest/kernel/files/system/devices.h"
 #include "guest/kernel/files/tree/names.h"
@@ -52,6 +53,9 @@ SyscallResult sys_mknod(Thread& thread, UserString path, uint16_t mode, uint32_t
 
 SyscallResult sys_symlinkat(Thread& thread, UserString target_pointer, int folder, UserString path) {
   std::string target = TRY(read_path(target_pointer));
+  if (const auto name = read_path(path)) {
+    note_new_name(thread.process(), target, *name);
+  }
   return target.empty() ? Errno{ENOENT} : create_at<Symlink>(thread, folder, path, S_IFLNK | ACCESSPERMS, target);
 }
 
@@ -65,6 +69,7 @@ SyscallResult sys_linkat(Thread& thread, int old_folder, UserString old_path, in
   const std::shared_ptr<Node> node = TRY(find_node(thread, old_folder, old_path, lookup));
   const Node* const old_mount = node->mount_point();
   const Place place = TRY(locate(thread, folder, path, LastLink::kKeep));
+  note_new_name(thread.process(), node->name(), place.name);
   auto* regular = dynamic_cast<RegularFile*>(node.get());
   if (!place.node && node->is_folder()) {
     return Errno{place.ends_in_slash ? ENOENT : EPERM};
@@ -107,7 +112,11 @@ SyscallResult sys_renameat2(Thread& thread, int old_folder, UserString old_path,
   const Node* const old_mount = from.folder->mount_point();
   const Place to = TRY(locate(thread, folder, path, LastLink::kKeep));
   if (to.folder->mount_point() != old_mount) {
-    return Errno{EXDEV};
+    return Errno{EXDEV};  // `mv` then copies, and so writes by the new name.
+  }
+  note_new_name(thread.process(), from.name, to.name);
+  if (flags == RENAME_EXCHANGE) {
+    note_new_name(thread.process(), to.name, from.name);
   }
   return move_name(thread.process(), from, to, flags);
 }

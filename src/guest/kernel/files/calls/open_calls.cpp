@@ -95,7 +95,7 @@ SyscallResult sys_openat(Thread& thread, int folder, UserString path, int flags,
   TRY(thread.check_room_for_file());
   const std::string name = TRY(read_path(path));
   Result<Opened> found = find_or_create(process, folder, name, flags, mode & ALLPERMS);
-  if (const std::shared_ptr<Node> outlet = sdk_outlet_for(process, name, flags, static_cast<bool>(found))) {
+  if (const std::shared_ptr<Node> outlet = sdk_outlet_for(process, name, flags, found ? found->node.get() : nullptr)) {
     return open_node(thread, outlet, flags, false);
   }
   const auto [node, is_new] = TRY(std::move(found));

@@ -17,14 +17,16 @@
 #define DEVICE "/dev/antithesis"
 #define LOCAL_OUTPUT "ANTITHESIS_SDK_LOCAL_OUTPUT="
 #define OUTPUT_FOLDER "ANTITHESIS_OUTPUT_DIR="  // Scripts, which have no SDK, append to sdk.jsonl there.
+#define REPORTS "sdk.jsonl"
 
 bool simclock_takes_assertions;
 
 static int __init take_assertions(char* text) { return simclock_takes_assertions = true; }
 __setup("assertions", take_assertions);
 
+static u64 writer(void) { return (u64)current->group_leader->thread.arch.family << 32 | current->tgid; }
+
 static ssize_t write_report(struct kiocb* call, struct iov_iter* from) {
-  const u64 writer = (u64)current->group_leader->thread.arch.family << 32 | current->tgid;
   const size_t room = min_t(size_t, iov_iter_count(from), SIMCLOCK_MAX_PAYLOAD);
   // A report that was lost in silence could be the one that fails the check.
   void* bytes __free(kvfree) = kvmalloc(room, GFP_KERNEL | __GFP_NOFAIL);
@@ -36,7 +38,7 @@ static ssize_t write_report(struct kiocb* call, struct iov_iter* from) {
     if (!size) {
       return total ?: -EFAULT;
     }
-    simclock_tell(SIMCLOCK_ASSERTION, writer, bytes, size);
+    simclock_tell(SIMCLOCK_ASSERTION, writer(), bytes, size);
     total += size;
   }
   return total;
@@ -92,13 +94,38 @@ int simclock_copy_environment(struct linux_binprm* program, const char __user* c
   return error || has_folder ? error : copy_string_kernel(OUTPUT_FOLDER "/tmp", program);
 }
 
+static bool names_reports(const char* path) { return strcmp(kbasename(path), REPORTS) == 0; }
+
+// A link may have led there. A rename can change the name while it is read.
+static bool is_file_of_reports(const struct file* opened) {
+  struct name_snapshot name;
+  bool is;
+
+  take_dentry_name_snapshot(&name, opened->f_path.dentry);
+  is = names_reports(name.name.name);
+  release_dentry_name_snapshot(&name);
+  return is;
+}
+
+// What is written by the old name is never heard.
+void simclock_note_new_name(const char* old_path, const char* new_path) {
+  static const char report[] = "{\"simclock_unheard\":1}\n";
+
+  if (simclock_takes_assertions && names_reports(new_path) && !names_reports(old_path)) {
+    simclock_tell(SIMCLOCK_ASSERTION, writer(), report, sizeof(report) - 1);
+  }
+}
+
 // The library stands in only for one that is there, but a report is taken even where no file could be made for it.
 struct file* simclock_sdk_outlet_for(const char* path, int flags, struct file* opened) {
   const bool is_read = (flags & O_ACCMODE) == O_RDONLY;
   struct file* outlet;
 
-  if (!simclock_takes_assertions || (flags & (O_PATH | O_DIRECTORY)) || (is_read && IS_ERR(opened)) ||
-      strcmp(kbasename(path), is_read ? "libvoidstar.so" : "sdk.jsonl") != 0) {
+  if (!simclock_takes_assertions || (flags & (O_PATH | O_DIRECTORY))) {
+    return opened;
+  }
+  if (is_read ? IS_ERR(opened) || strcmp(kbasename(path), "libvoidstar.so") != 0
+              : !names_reports(path) && (IS_ERR(opened) || !is_file_of_reports(opened))) {
     return opened;
   }
   outlet = filp_open(is_read ? SIMCLOCK_SDK_LIBRARY : DEVICE, flags & ~(O_CREAT | O_EXCL | O_TRUNC), 0);
