@@ -18,6 +18,11 @@ constexpr Duration kTurn = 1ms;
 constexpr Duration kWriteBackAge = 30s;
 // Linux's usual nr_requests.
 constexpr uint64_t kQueuedRequests = 128;
+// Another disk may keep the cache over its limits. As on Linux, this one may still have so many dirty pages, or else a
+// page of a mapping would be clean again before the store that it was made dirty for.
+constexpr uint64_t kFewDirtyPages = 8;
+// Besides those that are on their way. One instruction may need several at once.
+constexpr size_t kPagesKeptForFaults = 16;
 constexpr Pages kAllPages{0, ~uint64_t{0}};
 
 void fail(DiskWork& work) {
@@ -241,7 +246,6 @@ bool Disk::write(DiskWork& work, Pages run) {
     return true;
   }
   started_.remove(run);
-  refused_.remove(run);
   const std::optional<Instant> answered =
       transfer(work, devices::DiskStatistics::kWrite, sector_of(run.first), run.count() * Pages::kBytesEach);
   if (answered) {
@@ -250,16 +254,34 @@ bool Disk::write(DiskWork& work, Pages run) {
     failed.add(run);
     failures_to_tell.add(run);
   } else {
-    refused_.add(run);
+    cache.mark_refused(run);
     return false;
   }
   cache.mark_clean(run);
   return true;
 }
 
+bool Disk::has_backlog_over(uint64_t limit) const {
+  return cache.backlog() > limit && cache.backlog_on(number_) > kFewDirtyPages;
+}
+
+Pages Disk::next_of_backlog() {
+  while (cache.backlog_on(number_) > 0) {
+    const Pages run = next_in_sweep(cache.dirty(), Pages::of_disk(number_), backlog_cursor_);
+    const Pages refused = cache.refused().first_in({run.first, Pages::of_disk(number_).end});
+    if (refused.first > run.first) {
+      backlog_cursor_ = std::min(run.end, refused.first);
+      return {run.first, backlog_cursor_};
+    }
+    backlog_cursor_ = refused.end;
+  }
+  return {};
+}
+
 // Nobody has asked for these pages, so a failure is not told.
 void Disk::write_backlog(DiskWork& work) {
-  const Pages run = next_in_sweep(cache.dirty(), Pages::of_disk(number_), backlog_cursor_);
+  const Pages run =
+      work.retries_refused ? next_in_sweep(cache.dirty(), Pages::of_disk(number_), backlog_cursor_) : next_of_backlog();
   work.backlog_pages -= run.empty() ? work.backlog_pages : std::min(work.backlog_pages, run.count());
   write(work, run);
 }
@@ -304,7 +326,9 @@ void Disk::read(DiskWork& work) {
     const std::optional<Instant> answered =
         transfer(work, devices::DiskStatistics::kRead, sector_of(absent.first), absent.count() * Pages::kBytesEach);
     if (!answered) {
-      return fail(work);
+      fail(work);
+      work.failed_page = absent.first;
+      return;
     }
     reads_.add(kernel_.now(), absent, *answered);
     cache.add(absent);
@@ -346,21 +370,37 @@ bool Disk::has_in_memory(Pages pages) const {
 
 bool Disk::is_at_hand(Pages pages) const { return reads_.last_answer_for(pages) == Instant::min() && !lacks(pages); }
 
-Instant Disk::submit_now(DiskWork work) {
+Instant Disk::submit_now(DiskWork work) { return submit_all(work); }
+
+Instant Disk::submit_all(DiskWork& work) {
   while (work.has_transfers()) {
     advance(work);
   }
   return hold_current_thread(work.answered);
 }
 
-Instant Disk::read_now(Pages pages) {
+Disk::Read Disk::read_now(Pages pages) {
   reads_.forget_answered(kernel_.now());
-  return submit_now({.to_read = pages});
+  DiskWork work{.to_read = pages};
+  const Instant answered = submit_all(work);
+  return {answered, {pages.first, work.failed ? work.failed_page : pages.end}};
+}
+
+void Disk::keep_for_fault(uint64_t page) {
+  std::erase(faulted_, page);
+  const auto has_arrived = [&](uint64_t each) { return reads_.last_answer_for({each, each + 1}) <= kernel_.now(); };
+  while (faulted_.size() >= kPagesKeptForFaults && has_arrived(faulted_.front()) &&
+         has_arrived(faulted_[kPagesKeptForFaults - 1])) {
+    cache.stop_sparing(faulted_.front());
+    faulted_.erase(faulted_.begin());
+  }
+  faulted_.push_back(page);
+  cache.spare(page);
 }
 
 DiskWork Disk::started_writes(Pages pages) const {
   DiskWork work{.answered = writes_.last_answer_for(pages), .disk = number_};
-  take_runs_to_write(work, refused_, pages);
+  take_runs_to_write(work, cache.refused(), pages);
   take_runs_to_write(work, started_, pages);
   return work;
 }
@@ -410,13 +450,12 @@ uint64_t Disk::add_dirty(Pages pages) {
   }
   const uint64_t dirtied = cache.add_dirty(pages);
   count_io(kernel_, kBytesToDisk, dirtied * Pages::kBytesEach);
-  const uint64_t dirty = cache.dirty().count();
-  if (dirty > background_limit()) {
+  if (has_backlog_over(background_limit())) {
     start_background();
   } else if (deadline() == kNever) {
     set(dirty_since_ + kWriteBackAge);
   }
-  return std::min(dirtied, dirty - std::min(dirty, dirty_limit()));
+  return has_backlog_over(dirty_limit()) ? std::min(dirtied, cache.backlog() - dirty_limit()) : 0;
 }
 
 void Disk::start_background() {
@@ -433,9 +472,9 @@ void Disk::on_expiry() {
   const uint64_t dirty = cache.dirty_on(number_);
   if (background_.empty() && dirty > 0 && kernel_.now() >= dirty_since_ + kWriteBackAge) {
     dirty_since_ = kernel_.now();
-    background_.push_back({.backlog_pages = dirty});
-  } else if (background_.empty() && dirty > 0 && cache.dirty().count() > background_limit()) {
-    background_.push_back({.backlog_pages = std::min(dirty, cache.dirty().count() - background_limit())});
+    background_.push_back({.backlog_pages = dirty, .retries_refused = true});
+  } else if (background_.empty() && has_backlog_over(background_limit())) {
+    background_.push_back({.backlog_pages = std::min(cache.backlog_on(number_), cache.backlog() - background_limit())});
   }
   background_runs_ = !background_.empty();
   if (!background_runs_) {
@@ -459,7 +498,10 @@ void Disk::lose_power() {
   journal_writes_ = {};
   statistics.lose_power(kernel_.now());
   memory.major_faults = 0;
-  started_ = refused_ = {};
+  started_ = {};
+  for (const uint64_t page : std::exchange(faulted_, {})) {
+    cache.stop_sparing(page);
+  }
   background_.clear();
   background_runs_ = false;
   ++power_losses_;

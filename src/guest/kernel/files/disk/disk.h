@@ -49,9 +49,15 @@ class Disk final : private Timer {
   // Whether a mapping may show them with no wait. It stays false for pages that were read until `read_now` has seen
   // them arrive, so it does not depend on the time.
   [[nodiscard]] bool is_at_hand(Pages pages) const;
-  // Both submit all of it at once, and give the instant of the last answer. Pages that fail to be read stay absent.
+  // Both submit all of it at once, and give the instant of the last answer.
   Instant submit_now(DiskWork work);
-  Instant read_now(Pages pages);
+  struct Read {
+    Instant answered;
+    Pages given;  // Those before the first that has failed. They may have left the cache again.
+  };
+  Read read_now(Pages pages);
+  // A thread has faulted on that page, which must stay in the cache until the thread has run again.
+  void keep_for_fault(uint64_t page);
   [[nodiscard]] bool lacks(Pages pages) const;
   // Whether they are cached, and no longer on their way.
   [[nodiscard]] bool has_in_memory(Pages pages) const;
@@ -126,6 +132,7 @@ class Disk final : private Timer {
   void catch_up(DiskWork& work) const;
   void start_background();
   void submit_one(DiskWork& work);
+  Instant submit_all(DiskWork& work);
   // Gives the instant of the answer, unless the request fails.
   Instant spend_time(DiskWork& work, devices::DiskStatistics::Kind kind, uint64_t sector, uint64_t bytes);
   std::optional<Instant> transfer(DiskWork& work, devices::DiskStatistics::Kind kind, uint64_t sector, uint64_t bytes);
@@ -134,6 +141,8 @@ class Disk final : private Timer {
   void write_started();
   void write_next_started();
   [[nodiscard]] bool has_room_for_started() const;
+  [[nodiscard]] bool has_backlog_over(uint64_t limit) const;
+  Pages next_of_backlog();
   void write_backlog(DiskWork& work);
   void read(DiskWork& work);
 
@@ -149,8 +158,8 @@ class Disk final : private Timer {
   InFlight sole_locks_;
   JournalWrites journal_writes_;
   std::list<DiskWork> background_;
-  PageSet started_;  // To be written as soon as the disk has time.
-  PageSet refused_;  // Their last writes have failed, and left them dirty.
+  PageSet started_;                // To be written as soon as the disk has time.
+  std::vector<uint64_t> faulted_;  // The pages that the cache spares. The oldest is first.
   uint64_t started_cursor_ = 0;
   uint64_t backlog_cursor_ = 0;
   uint64_t numbered_pages_ = 0;

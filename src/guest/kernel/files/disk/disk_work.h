@@ -14,6 +14,7 @@ struct DiskWork {
   Pages to_write;                    // Those of them that are dirty when the work begins, which become `runs_to_write`.
   std::vector<Pages> runs_to_write;  // The next is last.
   uint64_t backlog_pages = 0;        // As many dirty pages of any files.
+  bool retries_refused = false;      // Among them may be those whose writes have failed.
   bool awaits_room = false;          // Until the disk's queue would hold all the writes that have been started.
   uint64_t direct_bytes = 0;
   uint64_t direct_sector = 0;  // Where they begin.
@@ -27,6 +28,7 @@ struct DiskWork {
   bool commits = false;               // The journal is written before the flush.
   bool is_behind_others = false;      // Then that takes a turn of its own in the queue.
   bool failed = false;                // Then nothing else is left to do.
+  uint64_t failed_page = 0;           // The first of `to_read` that the disk did not give, if that is why.
   Instant answered = Instant::min();  // The last answer to the transfers that have been submitted.
   Instant flushed = Instant::min();
   size_t retimings_seen = SIZE_MAX;  // By those two. Work is first advanced at the instant when it is made.

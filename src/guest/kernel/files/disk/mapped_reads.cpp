@@ -22,7 +22,7 @@ bool MappedReads::is_at_hand(uint64_t offset, uint64_t length) const {
   return has_mapped_in(offset, length) && pages_.disk().is_at_hand(pages_.touched_by(offset, length));
 }
 
-// A window at a time, since a page that later ones have pushed out of the cache has not failed.
+// A window at a time, as a program's own faults would.
 machine::Mappable::Fetched MappedReads::fetch(uint64_t offset, uint64_t length) {
   Instant answered = Instant::min();
   for (Pages rest = pages_.touched_by(offset, length); !rest.empty(); rest.first += ReadAhead::kUsualWindow) {
@@ -44,22 +44,24 @@ Instant MappedReads::fetch_window(Pages& wanted) {
   const Pages file = pages_.all();
   const bool in_sequence = ahead_.end > file.first && wanted.first <= ahead_.end && wanted.end > ahead_.first;
   Instant answered = Instant::min();
+  // A fault is for one page. A call has its bytes at once, and never looks for its pages again.
+  if (wanted.count() == 1) {
+    disk.keep_for_fault(wanted.first);
+  }
   if (!is_random && disk.lacks(wanted)) {
     const uint64_t first = wanted.first - (in_sequence ? 0 : std::min(wanted.first - file.first, kWindow / 2));
     const Pages around = file.within({first, std::max(wanted.end, first + kWindow)});
-    answered = disk.read_now(around);
+    answered = disk.read_now(around).answered;
     ahead_ = {around.end, around.end};
   }
   // As on Linux, a page that fails among others is tried once more.
-  answered = std::max(answered, disk.read_now(wanted));
-  while (disk.lacks(wanted)) {
-    --wanted.end;
-  }
+  const Disk::Read read = disk.read_now(wanted);
+  wanted = read.given;
   if (!is_random && in_sequence) {
     ahead_ = {ahead_.end, ahead_.end + kWindow};
     disk.read_now(file.within(ahead_));
   }
-  return answered;
+  return std::max(answered, read.answered);
 }
 
 }  // namespace simclock::kernel

@@ -17,6 +17,14 @@ uint64_t mask_of(Pages pages) {
 
 Pages pages_of_group(uint64_t number) { return {number * Pages::kPerGroup, (number + 1) * Pages::kPerGroup}; }
 
+uint64_t mask_in_group(const PageSet& pages, uint64_t number) {
+  uint64_t mask = 0;
+  if (pages.count() > 0) {
+    pages.for_each_in(pages_of_group(number), [&](Pages run) { mask |= mask_of(run); });
+  }
+  return mask;
+}
+
 }  // namespace
 
 template <class Visit>
@@ -98,8 +106,8 @@ uint64_t PageCache::take_lately_evicted(uint64_t number, uint64_t mask) {
 uint64_t PageCache::add_dirty(Pages pages) {
   const uint64_t dirtied = dirty_.add(pages);
   if (dirtied > 0) {
-    dirty_by_disk_.resize(std::max<size_t>(dirty_by_disk_.size(), pages.disk() + 1));
-    dirty_by_disk_[pages.disk()] += dirtied;
+    by_disk_.resize(std::max<size_t>(by_disk_.size(), pages.disk() + 1));
+    by_disk_[pages.disk()].dirty += dirtied;
     insert(pages, false);
   }
   return dirtied;
@@ -110,11 +118,21 @@ void PageCache::mark_clean(Pages pages) {
   shrink_to_capacity();  // One large write may have left more dirty pages than there is room for.
 }
 
+void PageCache::mark_refused(Pages pages) { by_disk_[pages.disk()].refused += refused_.add(pages); }
+
+uint64_t PageCache::backlog_on(size_t disk) const {
+  return disk < by_disk_.size() ? by_disk_[disk].dirty - by_disk_[disk].refused : 0;
+}
+
 void PageCache::remove_from_dirty(Pages pages) {
   const uint64_t before = dirty_.count();
   dirty_.remove(pages);
   if (dirty_.count() < before) {
-    dirty_by_disk_[pages.disk()] -= before - dirty_.count();
+    by_disk_[pages.disk()].dirty -= before - dirty_.count();
+    if (refused_.count() > 0) [[unlikely]] {
+      by_disk_[pages.disk()].refused -= refused_.count_in(pages);
+      refused_.remove(pages);
+    }
   }
   on_clean(pages);
 }
@@ -126,11 +144,7 @@ void PageCache::lock(Pages pages) {
   locked_.add(pages);
 }
 
-uint64_t PageCache::locked_in(const Group& group) const {
-  uint64_t mask = 0;
-  locked_.for_each_in(pages_of_group(group.number), [&](Pages run) { mask |= mask_of(run); });
-  return mask;
-}
+uint64_t PageCache::locked_in(const Group& group) const { return mask_in_group(locked_, group.number); }
 
 void PageCache::learn_locks() {
   if (!std::exchange(knows_locks_, true)) {
@@ -161,8 +175,7 @@ void PageCache::drop(Pages pages) {
 }
 
 uint64_t PageCache::remove(Group& group, uint64_t mask) {
-  mask &= group.present;
-  dirty_.for_each_in(pages_of_group(group.number), [&](Pages run) { mask &= ~mask_of(run); });
+  mask &= group.present & ~mask_in_group(dirty_, group.number);
   count_ -= std::popcount(mask);
   locked_count_ -= std::popcount(mask & locked_in(group));
   group.present &= ~mask;
@@ -177,17 +190,18 @@ uint64_t PageCache::remove(Group& group, uint64_t mask) {
 // Linux lets the active pages be half of a small cache, and a share of a large one that grows with its root.
 bool PageCache::has_too_few_inactive() const {
   constexpr uint64_t kPagesInAGibibyte = (1 << 30) / Pages::kBytesEach;
-  const uint64_t gibibytes = count_ / kPagesInAGibibyte;
+  const uint64_t gibibytes = (count_ - refused_.count()) / kPagesInAGibibyte;
   const uint64_t ratio = std::max<uint64_t>(1, static_cast<uint64_t>(std::sqrt(10 * gibibytes)));
   const uint64_t inactive = count_ - active_count_;
-  return inactive * ratio < active_count_ || inactive <= count_spared();
+  return (inactive - std::min(inactive, refused_.count())) * ratio < active_count_ || inactive <= count_spared();
 }
 
 void PageCache::evict_oldest() {
   Group& group = inactive_.front();
   const uint64_t number = group.number;
   inactive_.pop_front();
-  if (const uint64_t removed = remove(group, ~group.active & ~locked_in(group)); removed != 0) {
+  const uint64_t kept = group.active | locked_in(group) | mask_in_group(spared_, number);
+  if (const uint64_t removed = remove(group, ~kept); removed != 0) {
     age_ += std::popcount(removed);
     Evicted& evicted = evicted_[number];
     evicted = {evicted.pages | removed, age_};
@@ -203,13 +217,13 @@ void PageCache::evict_oldest() {
 }
 
 void PageCache::shrink_to_capacity() {
-  if (count_ <= capacity_) {
+  if (count_ <= most_pages()) {
     return;
   }
   learn_locks();
   // However much is locked, a page that has been read must last until it is used.
   const uint64_t least_room = std::min(locked_count_, capacity_ / 8);
-  while (count_ > std::max(capacity_, count_spared() + least_room)) {
+  while (count_ > std::max(most_pages(), count_spared() + least_room)) {
     has_overflowed_ = true;
     if (has_too_few_inactive()) {
       Group& group = active_.front();

@@ -24,7 +24,12 @@ class PageCache {
   [[nodiscard]] uint64_t count() const { return count_; }
   [[nodiscard]] uint64_t active_count() const { return active_count_; }
   [[nodiscard]] const PageSet& dirty() const { return dirty_; }
-  [[nodiscard]] uint64_t dirty_on(size_t disk) const { return disk < dirty_by_disk_.size() ? dirty_by_disk_[disk] : 0; }
+  [[nodiscard]] uint64_t dirty_on(size_t disk) const { return disk < by_disk_.size() ? by_disk_[disk].dirty : 0; }
+  // The dirty pages whose last writes have failed. Linux would have given them up, so they take none of the cache's
+  // room and hold no writer back. The last two count the other dirty pages.
+  [[nodiscard]] const PageSet& refused() const { return refused_; }
+  [[nodiscard]] uint64_t backlog() const { return dirty_.count() - refused_.count(); }
+  [[nodiscard]] uint64_t backlog_on(size_t disk) const;
   [[nodiscard]] bool has_overflowed() const { return has_overflowed_; }
 
   // They are told of pages that may have left, and of pages that may have ceased to be dirty. Neither may change the
@@ -37,6 +42,9 @@ class PageCache {
   // Locked pages stay while they are present, unless they are dropped.
   void lock(Pages pages);
   void forget_locks() { knows_locks_ = false; }
+  // Eviction passes over such a page, whether it is present yet or not. There must be few.
+  void spare(uint64_t page) { spared_.add({page, page + 1}); }
+  void stop_sparing(uint64_t page) { spared_.remove({page, page + 1}); }
 
   void resize(uint64_t capacity) {
     capacity_ = capacity;
@@ -51,6 +59,8 @@ class PageCache {
   // Gives how many were clean or absent.
   uint64_t add_dirty(Pages pages);
   void mark_clean(Pages pages);
+  // They must be dirty.
+  void mark_refused(Pages pages);
   void drop_clean(Pages pages);
   void drop(Pages pages);
 
@@ -73,6 +83,11 @@ class PageCache {
     uint64_t age = 0;
   };
 
+  struct Counts {
+    uint64_t dirty = 0;
+    uint64_t refused = 0;
+  };
+
   template <class Visit>
   void for_each_group(Pages pages, Visit visit);
   void remove_from_dirty(Pages pages);
@@ -88,7 +103,8 @@ class PageCache {
   [[nodiscard]] uint64_t locked_in(const Group& group) const;
   void learn_locks();
   // At most. A dirty page may be locked too.
-  [[nodiscard]] uint64_t count_spared() const { return dirty_.count() + locked_count_; }
+  [[nodiscard]] uint64_t count_spared() const { return dirty_.count() + locked_count_ + spared_.count(); }
+  [[nodiscard]] uint64_t most_pages() const { return capacity_ + refused_.count(); }
   [[nodiscard]] bool has_too_few_inactive() const;
   void evict_oldest();
   void shrink_to_capacity();
@@ -104,7 +120,9 @@ class PageCache {
   std::map<uint64_t, Evicted> evicted_;
   std::deque<std::pair<uint64_t, uint64_t>> evictions_;  // Each has the age and the group's number.
   PageSet dirty_;
-  std::vector<uint64_t> dirty_by_disk_;
+  PageSet refused_;
+  std::vector<Counts> by_disk_;
+  PageSet spared_;
   PageSet locked_;
   uint64_t locked_count_ = 0;  // Of those that are present.
   bool knows_locks_ = true;

@@ -212,6 +212,31 @@ TEST(PageCache, StaysWithinItsCapacityAndKeepsDirtyPagesUnderAnyUse) {
   }
 }
 
+TEST(PageCache, RefusedPagesTakeNoRoomAndASparedPageStays) {
+  constexpr uint64_t kSpared = 1000;
+  Random random(1, "refusals");
+  PageCache cache(500);
+  cache.spare(kSpared);
+  cache.add({kSpared, kSpared + 1});
+  for (int step = 0; step < 50'000; ++step) {
+    const uint64_t first = random.below(2000);
+    const Pages pages{first, first + random.below(80)};
+    if (const uint64_t action = random.below(4); action == 0) {
+      cache.add_dirty(pages);
+      cache.mark_refused(pages);
+    } else if (action == 1) {
+      cache.mark_clean(pages);
+    } else {
+      cache.add(pages);
+      cache.use(pages);
+    }
+    ASSERT_EQ(cache.backlog_on(0), 0U);
+    ASSERT_LE(cache.count() - cache.refused().count(), cache.capacity());
+    ASSERT_TRUE(!cache.has_overflowed() || cache.count() + Pages::kPerGroup >= cache.capacity());
+    ASSERT_TRUE(cache.first_absent({kSpared, kSpared + 1}).empty());
+  }
+}
+
 TEST(ReadAhead, StaysAheadOfSequencesThatTakeTurns) {
   constexpr uint64_t kLength = 1000;
   for (const uint64_t sequences : {2, 7, 50}) {
