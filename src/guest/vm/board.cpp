@@ -234,6 +234,7 @@ void Board::serve() {
       case SIMCLOCK_FILE_OPEN:
       case SIMCLOCK_FILE_SPEND_WARMTH:
       case SIMCLOCK_FILE_SHARE:
+      case SIMCLOCK_FILE_WRITTEN:
       case SIMCLOCK_FILE_READ: {
         const FileServer::Answer answer = files_.answer(request, payload);
         kernel_->reply({.time = static_cast<uint64_t>(answer.result)}, answer.payload);

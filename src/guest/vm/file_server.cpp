@@ -43,7 +43,8 @@ Bytes copy_of(ByteView bytes) { return {bytes.begin(), bytes.end()}; }
 // One that follows from a name lies above ext4's, and below those of files with several names.
 uint64_t inode_of(uint64_t shared, std::string_view mount, const std::string& path) {
   constexpr uint64_t kFirst = uint64_t{1} << 50;
-  return shared != 0 ? shared : kFirst + hash64(as_view(std::string(mount) + path)) % kFirst;
+  const std::string top(mount == kFormerLowerTree ? kLowerTree : mount);  // The overlay has noted its numbers.
+  return shared != 0 ? shared : kFirst + hash64(as_view(top + path)) % kFirst;
 }
 
 Bytes entries_from(uint64_t first, std::string_view mount, const std::filesystem::path& folder,
@@ -99,18 +100,23 @@ std::string launch_of(const scenario::Process& process) {
 }  // namespace
 
 FileServer::FileServer(const BootPlan& plan, GuestId id, scenario::Version version, LowerTree tree,
-                       std::string kept_sectors)
+                       std::string kept_sectors, std::set<uint64_t>& written_copies)
     : id_(id),
       version_(version),
       plan_(encode(plan)),
       kept_sectors_(std::move(kept_sectors)),
       user_(plan.guest.user),
       marks_of_data_(marks_of_data(plan)),
-      tree_(std::move(tree)) {}
+      tree_(std::move(tree)),
+      written_copies_(&written_copies) {}
+
+const LowerTree* FileServer::tree_at(std::string_view mount) const {
+  return mount == kLowerTree ? &tree_ : mount == kFormerLowerTree && former_tree_ ? &*former_tree_ : nullptr;
+}
 
 Result<Place> FileServer::find(std::string_view mount, const std::string& path) {
-  if (mount == kLowerTree) {
-    return tree_.find(path);
+  if (const LowerTree* tree = tree_at(mount)) {
+    return tree->find(path);
   }
   if (mount == kHostBundleFolder) {
     return Place::of(path == "/" ? HostPath::bundle() : HostPath::bundle() / path.substr(1), user_);
@@ -151,6 +157,10 @@ FileServer::Answer FileServer::answer(const simclock_request& request, ByteView 
   if (request.kind == SIMCLOCK_FILE_SPEND_WARMTH) {
     return spend_warmth(load<simclock_file_pages>(payload.data()));
   }
+  if (request.kind == SIMCLOCK_FILE_WRITTEN) {
+    written_copies_->insert(request.time);
+    return {};
+  }
   Result<Answer> answer = answer_about(request, as_text(payload));
   return answer ? std::move(*answer) : Answer{-answer.error().code};
 }
@@ -177,7 +187,9 @@ Result<FileServer::Answer> FileServer::answer_about(const simclock_request& requ
   }
   if (request.kind == SIMCLOCK_FILE_LIST && S_ISDIR(facts.mode)) {
     using Names = std::vector<kernel::NameAndType>;
-    Names names = mount == kLowerTree ? TRY(tree_.list(path)) : place.source ? TRY(place.source->list()) : Names{};
+    Names names = tree_at(mount) != nullptr ? TRY(tree_at(mount)->list(path))
+                  : place.source            ? TRY(place.source->list())
+                                            : Names{};
     return Answer{0, entries_from(request.time, mount, path, std::move(names))};
   }
   // A folder is opened before it is listed, and never read.

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,12 +22,16 @@ class FileServer {
     Bytes payload;
   };
 
-  FileServer(const BootPlan& plan, GuestId id, scenario::Version version, LowerTree tree, std::string kept_sectors);
+  // It adds to `written_copies`.
+  FileServer(const BootPlan& plan, GuestId id, scenario::Version version, LowerTree tree, std::string kept_sectors,
+             std::set<uint64_t>& written_copies);
+  void serve_former_tree(LowerTree tree) { former_tree_.emplace(std::move(tree)); }
 
   // For the SIMCLOCK_FILE_ requests.
   Answer answer(const simclock_request& request, ByteView payload);
 
  private:
+  [[nodiscard]] const LowerTree* tree_at(std::string_view mount) const;
   Result<Place> find(std::string_view mount, const std::string& path);
   Result<Place> find_in_boot_folder(std::string_view name);
   Result<Answer> answer_about(const simclock_request& request, std::string_view asked);
@@ -41,6 +47,8 @@ class FileServer {
   scenario::User user_;
   uint32_t marks_of_data_;
   LowerTree tree_;
+  std::optional<LowerTree> former_tree_;
+  std::set<uint64_t>* written_copies_;
   std::vector<Place> opened_;
   std::map<std::string, uint32_t, std::less<>> handles_;
   std::map<uint64_t, std::vector<bool>> spent_pages_;  // By handle. Kept here, where it takes none of the VM's memory.

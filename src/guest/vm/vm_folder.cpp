@@ -161,9 +161,11 @@ VmFolder::~VmFolder() {
 }
 
 void VmFolder::renew(const scenario::Renewal& renewal, scenario::Version version) {
+  former_versions_ = versions_;
   versions_.present = version;
   for (const uint32_t disk : renewal.emptied_disks) {
     empty_disk(disk);
+    disk == 0 ? written_copies_.clear() : void();
     versions_.of_volumes = disk == 0 ? version : versions_.of_volumes;
   }
 }
@@ -178,14 +180,24 @@ VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, const kernel::NameSe
     const std::string name = number == 0 ? "disk" : "disk " + guest.disks[number - 1].name;
     queues.emplace_back(scenario::Disk{}, Random(seed, name), guest::FaultDice(fmt::format("{} {}", name, life)));
   }
-  return {start_kernel(id_, command_line(guest, seed, disks_), guest.memory_bytes),
-          FileServer({what_init_needs(guest), disks_.take_which_are_blank(), purpose,
-                      has_name_server(guest) ? std::optional(ServedNames{guest::world().names().entries(), names, seed,
-                                                                         names_fault_seed, id_})
-                                             : std::nullopt,
-                      outlook.has_quota},
-                     id_, versions_.present, LowerTree(id_, versions_, etc_files(id_, guest)), std::move(kept_sectors)),
-          BoardDisks(disks_, queues)};
+  const bool changes_image = purpose == BootPurpose::kChangeImage;  // That formats no disk.
+  const std::set<uint64_t> written = changes_image ? std::exchange(written_copies_, {}) : std::set<uint64_t>{};
+  Boot boot{start_kernel(id_, command_line(guest, seed, disks_), guest.memory_bytes),
+            FileServer({what_init_needs(guest),
+                        changes_image ? std::vector<uint8_t>(guest.disk_count()) : disks_.take_which_are_blank(),
+                        purpose,
+                        has_name_server(guest) ? std::optional(ServedNames{guest::world().names().entries(), names,
+                                                                           seed, names_fault_seed, id_})
+                                               : std::nullopt,
+                        outlook.has_quota,
+                        {written.begin(), written.end()}},
+                       id_, versions_.present, LowerTree(id_, versions_, etc_files(id_, guest)),
+                       std::move(kept_sectors), written_copies_),
+            BoardDisks(disks_, queues)};
+  if (changes_image) {
+    boot.files.serve_former_tree(LowerTree(id_, former_versions_, etc_files(id_, guest)));
+  }
+  return boot;
 }
 
 std::unique_ptr<KernelProcess> VmFolder::resume(ByteSource& image) const {

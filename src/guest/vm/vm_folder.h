@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 
 #include "guest/kernel/net/inet/name_server.h"
 #include "guest/vm/board_disks.h"
@@ -32,7 +33,7 @@ class VmFolder {
   DiskStore& disks() { return disks_; }
   // While the power is off. That disk becomes as it was at the start; 0 is the guest's own.
   void empty_disk(size_t number) { disks_.empty(number); }
-  // For later boots.
+  // For later boots. If the VM keeps its disk under a new image, the next must be one with kChangeImage.
   void renew(const scenario::Renewal& renewal, scenario::Version version);
   // `guest` holds the processes' times for this boot.
   Boot boot(const scenario::Guest& guest, const kernel::NameServer::State& names, uint64_t seed, BootPurpose purpose,
@@ -45,6 +46,9 @@ class VmFolder {
   DiskStore disks_;
   uint64_t boots_ = 0;
   LowerTree::Versions versions_;
+  LowerTree::Versions former_versions_;
+  // Those of the overlay's copies to which a program's bytes have been saved, since the last change of image.
+  std::set<uint64_t> written_copies_;
 };
 
 }  // namespace simclock::vm

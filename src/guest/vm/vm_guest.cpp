@@ -269,6 +269,9 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
   // Its own kernel formats a blank disk. That is done at once, since the run may end before the next boot.
   void renew(const scenario::Renewal& renewal) {
     folder_.renew(renewal, timeline_.version());
+    if (!renewal.image.empty() && std::ranges::count(renewal.emptied_disks, 0) == 0) {
+      boot_for_chore(BootPurpose::kChangeImage);
+    }
     if (!renewal.emptied_disks.empty()) {
       for (const auto& [process, pid] : last_pids_) {
         services_.note_undone(process, kStart);
@@ -291,14 +294,21 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
     board_->add_counts_to(report_);
     std::string kept_sectors = board_->tear_writes(now_, {guest::world().scenario().fault_seed, spec().name, now_});
     board_.reset();
-    if (kept_sectors.empty()) {
-      return;
+    if (!kept_sectors.empty()) {
+      boot_for_chore(BootPurpose::kWriteKeptSectors, std::move(kept_sectors));
     }
+  }
+
+  // It takes none of the run's time.
+  void boot_for_chore(BootPurpose purpose, std::string kept_sectors = {}) {
     scenario::Guest timed = spec();
     timed.clock.offset = settings_.clock.offset + guest::kUptimeAtStart + (now_ - kStart);
     is_synced_ = false;
-    power_on(timed, BootPurpose::kWriteKeptSectors, std::move(kept_sectors));
+    power_on(timed, purpose, std::move(kept_sectors));
     board_->boot_until(kStart);
+    while (!is_synced_ && board_->wanted() < kStart + kExportPatience) {
+      board_->advance(board_->wanted(), kStart + kExportPatience);
+    }
     board_.reset();
     if (!is_synced_) {
       throw VmFailure("its kernel hangs");

@@ -161,6 +161,60 @@ def test_both_kinds_have_one_tree_after_an_image_of_another_shape(simclock):
     run = simclock.run({"duration": "2s", "guests": guests, "events": events})
     assert run.stdout("process") == run.stdout("vm")
     after = run.stdout("process").split("end\n")[1].splitlines()
-    assert after[0] == "1" and "./to-link symbolic link 777" in after
-    contents = "made/c:3 mode:1 one:2 there:1 to-file:2 to-folder/b:2 two:2 used/c:3"
+    assert after[0] == "1" and "./to-link symbolic link 777" in after and "./mode regular file 600" in after
+    contents = "made/b:2 made/c:3 mode:2 one:2 there:1 to-file:2 to-folder/b:2 two:2 used/c:3"
     assert [line[2:] for line in after if ":" in line] == contents.split()
+
+
+def across_an_upgrade(simclock, kind, first, then, old, new, **keys):
+    """Runs `first` on the old image until it loses power, and `then` on the new one."""
+    script = f"if [ -e /var/upgraded ]; then {then}; else touch /var/upgraded; sync; {first}; sleep 99; fi"
+    db = shell(script, kind, image=busybox_image(simclock, *old), **keys)
+    upgrade = {"at": "1s", "kill": "db", "for": "10ms", "image": busybox_image(simclock, *new)}
+    return simclock.run({"duration": "2s", "guests": {"db": db}, "events": [upgrade]})
+
+
+@BOTH_KINDS
+def test_only_bytes_that_were_saved_make_a_file_the_guests_own_even_if_they_are_the_same(simclock, kind):
+    writes = {
+        "undone": "echo own 1<>undone",
+        "synced": "dd if=/synced of=synced conv=notrunc,fsync",
+        "direct": "dd if=/direct of=direct bs=4096 conv=notrunc,fsync oflag=direct",
+        "dated": "dd if=/dated of=dated conv=notrunc; touch -r undone dated; sync dated",
+    }
+    old, new = ([file(name, text * 1024) for name in writes] for text in ("old\n", "new\n"))
+    run = across_an_upgrade(simclock, kind, "; ".join(writes.values()), f"head -qn1 {' '.join(writes)}", old, new)
+    assert run.stdout("db").split() == ["new", "old", "old", "old"]
+
+
+@BOTH_KINDS
+def test_a_chown_of_a_whole_folder_keeps_no_old_program(simclock, kind):
+    old, new = ([folder("app"), file("app/server", v), file(f"app/lib-{v}", v)] for v in ("v1", "v2"))
+    run = across_an_upgrade(simclock, kind, "chown -R 70 /app; sync", "stat -c '%n %u' app/*; cat app/server", old, new)
+    assert run.stdout("db") == "app/lib-v2 0\napp/server 70\nv2"
+
+
+@BOTH_KINDS
+def test_a_full_disk_and_a_deep_tree_go_through_an_upgrade(simclock, kind):
+    deep = "/".join("d" * 200 for _ in range(15))
+    first = (
+        f"mkdir -p a/{deep} b/{deep}; mv seed a/{deep}; mv a b/{deep}; echo 3 >>one; sync; cat /dev/zero >fill; sync"
+    )
+    then = f"mv b/{deep}/a .; cat a/{deep}/seed/data two other"
+    members = lambda text: [folder("seed"), file("seed/data", text), file("one", text), hard_link("two", "one")]
+    old, new = ([*members(text), file("other", text)] for text in "12")
+    run = across_an_upgrade(simclock, kind, first, "rm fill; " + then, old, new, disk={"size": "128MiB"})
+    assert run.stdout("db") == "113\n2"
+
+
+@BOTH_KINDS
+def test_the_results_have_both_names_of_an_edited_file_whatever_other_folders_are_called(simclock, kind):
+    members = [
+        *map(folder, ["app", "usr", "usr/etc"]),
+        file("app/conf", "old\n"),
+        hard_link("usr/etc/conf", "app/conf"),
+    ]
+    db = shell("echo new >>/app/conf; echo more >/etc/extra", kind, image=busybox_image(simclock, *members))
+    files = simclock.run({"duration": "1s", "guests": {"db": db}}).files("db")
+    kept = {str(path.relative_to(files)): path.read_text() for path in files.rglob("*") if path.is_file()}
+    assert kept == {"app/conf": "old\nnew\n", "usr/etc/conf": "old\nnew\n", "etc/extra": "more\n"}

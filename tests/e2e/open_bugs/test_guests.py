@@ -2,20 +2,9 @@
 
 import json
 
-from support.images import busybox_image, file
 from support.open_bugs import beside_linux, on_the_way, open_bug, output_of
-from support.python_guests import BOTH_KINDS, answer_to, python
+from support.python_guests import answer_to, python
 from support.small_programs import c_source, compile_c
-
-
-@BOTH_KINDS
-@open_bug("the file counts as changed")
-def test_an_overwrite_that_a_kill_undid_does_not_hide_the_new_images_file(simclock, vm_kernel, kind):
-    old, new = (busybox_image(simclock, file("version", text, mode=0o666)) for text in ("old\n", "new\n"))
-    script = "cat /version; echo own | dd of=/version conv=notrunc"
-    guest = {"kind": kind, "image": old, "run": ["sh", "-c", script]}
-    upgrade = {"at": "1s", "kill": "a", "for": "1s", "image": new}
-    assert output_of(simclock, guest, events=[upgrade]).split() == ["old", "new"]
 
 
 @beside_linux("shared anonymous memory is not counted")

@@ -72,27 +72,6 @@ bool lies_in_moved_folder(const Node& node) {
   return false;
 }
 
-// A file of the image may have been changed through just one of its names.
-void load_other_names_of_changes(StoredDirectory& top) {
-  std::set<uint64_t> inodes;
-  for (const auto& [inode, node] : top.volume().nodes_with_links()) {
-    if (node && is_changed(*node)) {
-      inodes.insert(inode);
-    }
-  }
-  for (std::deque<StoredDirectory*> folders(inodes.empty() ? 0 : 1, &top); !folders.empty(); folders.pop_front()) {
-    const auto entries = folders.front()->entries();
-    for (const DirectoryEntry& entry : entries ? *entries : std::vector<DirectoryEntry>{}) {
-      const auto node =
-          S_ISDIR(entry.type) || inodes.contains(entry.inode) ? folders.front()->entry(entry.name) : Errno{ENOENT};
-      if (auto* below = node ? dynamic_cast<StoredDirectory*>(node->get()) : nullptr;
-          below != nullptr && lies_with(*below, top)) {
-        folders.push_back(below);
-      }
-    }
-  }
-}
-
 // What the guest has made or changed below `top`, and the folders that lead there. All of that is loaded.
 std::set<const Node*> find_changes(StoredDirectory& top) {
   load_other_names_of_changes(top);
@@ -205,6 +184,26 @@ class TreeExport {
 bool is_changed(const Node& node) {
   const auto* file = dynamic_cast<const RegularFile*>(&node);
   return node.attributes().changed != host_file_time() || (file != nullptr && file->has_saved_bytes());
+}
+
+void load_other_names_of_changes(StoredDirectory& top) {
+  std::set<uint64_t> inodes;
+  for (const auto& [inode, node] : top.volume().nodes_with_links()) {
+    if (node && is_changed(*node)) {
+      inodes.insert(inode);
+    }
+  }
+  for (std::deque<StoredDirectory*> folders(inodes.empty() ? 0 : 1, &top); !folders.empty(); folders.pop_front()) {
+    const auto entries = folders.front()->entries();
+    for (const DirectoryEntry& entry : entries ? *entries : std::vector<DirectoryEntry>{}) {
+      const auto node =
+          S_ISDIR(entry.type) || inodes.contains(entry.inode) ? folders.front()->entry(entry.name) : Errno{ENOENT};
+      if (auto* below = node ? dynamic_cast<StoredDirectory*>(node->get()) : nullptr;
+          below != nullptr && lies_with(*below, top)) {
+        folders.push_back(below);
+      }
+    }
+  }
 }
 
 void export_folders(StoredDirectory& working_folder, bool only_changes,

@@ -12,6 +12,8 @@ class StoredDirectory;
 
 // Whether the guest has made or changed it.
 bool is_changed(const Node& node);
+// A file of the image may have been changed through just one of its names.
+void load_other_names_of_changes(StoredDirectory& top);
 
 // Each entry is recorded with its whole path, so the records of a tree grow with the square of its depth. A folder past
 // either limit begins anew at the top, and a link in its place gives its new name.

@@ -76,19 +76,6 @@ std::deque<std::string> changed_names_in(const FileDescriptor& folder) {
   return names;
 }
 
-// The overlay's index has a copy of each changed file that was given with several names. The copy's name ends in the
-// hexadecimal bytes of hostfs's handle, of which the first half is the inode.
-std::set<ino_t> changed_linked_files() {
-  constexpr size_t kDigits = 2 * sizeof(ino_t);
-  std::set<ino_t> inodes;
-  for (const std::string& name : names_in("disk/work/index")) {
-    if (name.size() > 2 * kDigits) {
-      inodes.insert(be64toh(std::stoull(name.substr(name.size() - 2 * kDigits, kDigits), nullptr, 16)));
-    }
-  }
-  return inodes;
-}
-
 // The upper layer has only the names by which those were changed. This has all, and the way to each, by their folders.
 using NamesByFolder = std::map<fs::path, std::set<std::string>>;
 NamesByFolder find_changed_links(const fs::path& top) {
@@ -229,8 +216,9 @@ class TreeExport {
       export_name(level.depth, name, S_IFLNK | ACCESSPERMS, later_.back().name);
     } else {
       export_name(level.depth, name, status.st_mode);
-      FileDescriptor changes = level.only_changes ? open_folder(changes_, name) : FileDescriptor();
-      const bool has_only_changes = level.only_changes && (changes ? !was_moved(changes) : errno == ENOENT);
+      FileDescriptor changes = level.is_in_upper_layer ? open_folder(changes_, name) : FileDescriptor();
+      const bool has_only_changes =
+          level.only_changes && (changes ? !was_moved(changes) : !level.is_in_upper_layer || errno == ENOENT);
       const fs::path path = level.path / name;
       const bool only_changes = has_only_changes && std::ranges::count(disks_, path) == 0;
       Level below{only_changes ? changed_names(changes, path) : names_in(name),
@@ -266,6 +254,19 @@ class TreeExport {
 };
 
 }  // namespace
+
+// The overlay's index has a copy of each changed file that was given with several names. The copy's name ends in the
+// hexadecimal bytes of hostfs's handle, of which the first half is the inode.
+std::set<ino_t> changed_linked_files() {
+  constexpr size_t kDigits = 2 * sizeof(ino_t);
+  std::set<ino_t> inodes;
+  for (const std::string& name : names_in("disk/work/index")) {
+    if (name.size() > 2 * kDigits) {
+      inodes.insert(be64toh(std::stoull(name.substr(name.size() - 2 * kDigits, kDigits), nullptr, 16)));
+    }
+  }
+  return inodes;
+}
 
 void export_files(const FileDescriptor& staging, const scenario::Guest& guest) {
   const bool has_image = !guest.image.empty();

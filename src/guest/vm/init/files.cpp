@@ -74,21 +74,23 @@ void set_up_further_disks(const BootPlan& plan) {
   }
 }
 
+constexpr const char* kHeldBackBlocks = "sys/fs/ext4/sda/reserved_clusters";
+
+void hold_back(const std::string& blocks) {
+  FileDescriptor::open(kHeldBackBlocks, O_WRONLY).write_all(as_view(blocks));
+}
+
 // An overlay needs some blocks and inodes to mount, and turns read-only without them. So that a full disk has them, it
 // may use the blocks that ext4 holds back, and the inodes of some files that are kept only for this.
 void mount_overlay(bool is_of_image) {
   constexpr int kSpareInodes = 8;
-  const fs::path held_back = "sys/fs/ext4/sda/reserved_clusters";
-  const auto hold_back = [&](const std::string& blocks) {
-    FileDescriptor::open(held_back, O_WRONLY).write_all(as_view(blocks));
-  };
   mount_on("sys", "sysfs", "sys");
-  const std::string usual = read_file(held_back);
+  const std::string usual = read_file(kHeldBackBlocks);
   hold_back("0");
   fs::remove_all("disk/spare");
   sync();  // What was freed can be used once that is in the journal.
   fs::create_directories(kChanges);
-  fs::create_directories("disk/work");
+  fs::create_directories(kOverlaysWork);
   FileDescriptor::open("sys/module/overlay/parameters/share_host", O_WRONLY)
       .write_all(as_view(is_of_image ? "0" : "1"));
   // Without redirects, no folder of a mount could be renamed. Without the index, a write would part hard links.
@@ -255,6 +257,21 @@ std::vector<FileDescriptor> mount_bare_disks(const scenario::Guest& guest) {
   return disks;
 }
 
+void mount_own_disk() {
+  enter_staging_folder();
+  mount_disk();
+}
+
+void with_overlay_on(const char* lower_tree, const std::function<void()>& use) {
+  mount_host(kLower, lower_tree);
+  mount_overlay(true);
+  hold_back("0");
+  use();
+  for (const char* each : {kTree, kLower, "sys"}) {
+    check_call(umount(each), std::string("unmount ") + each);
+  }
+}
+
 void renew_mounts(const FileDescriptor& staging, const scenario::Guest& guest) {
   // What is mounted inside stays, and so do the folders that lead there.
   const auto empty = [](const std::string& folder) {
@@ -306,7 +323,7 @@ FileDescriptor build_root(const BootPlan& plan) {
   const bool has_image = !guest.image.empty();
   umask(022);
   FileDescriptor staging = enter_staging_folder();
-  mount_host("host", kLowerTree);
+  mount_host(kLower, kLowerTree);
   if (plan.is_disk_blank()) {
     format_disk(kDisk);
   }

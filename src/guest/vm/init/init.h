@@ -1,5 +1,8 @@
 #pragma once
 
+#include <functional>
+#include <set>
+
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "guest/vm/init/protocol.h"
@@ -13,6 +16,8 @@ void notify(const InitNotice& notice, ByteView bytes = {});
 inline constexpr const char* kRoot = "root";
 inline constexpr const char* kTree = "tree";           // The overlay, with nothing mounted on it.
 inline constexpr const char* kChanges = "disk/upper";  // Its upper layer.
+inline constexpr const char* kLower = "host";
+inline constexpr const char* kOverlaysWork = "disk/work";
 
 // Where the staging folder has what lies at that path of the guest's, if that is on any disk.
 std::string staged_path_of(const scenario::Guest& guest, const std::string& path);
@@ -34,6 +39,13 @@ void supervise(const BootPlan& plan, const FileDescriptor& staging);
 // These are for a boot that runs no program.
 // By number. A raw one has none.
 std::vector<FileDescriptor> mount_bare_disks(const scenario::Guest& guest);
+// Leaves this process in the staging folder.
+void mount_own_disk();
+// Then for a guest with an image. From here on, the disk holds no blocks back.
+void with_overlay_on(const char* lower_tree, const std::function<void()>& use);
+// The inodes of those of the lower layer that have several names, and that the overlay has copied.
+std::set<ino_t> changed_linked_files();
+void change_image(const BootPlan& plan);
 void write_kept_sectors(const scenario::Guest& guest);
 void export_files(const FileDescriptor& staging, const scenario::Guest& guest);
 

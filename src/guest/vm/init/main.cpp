@@ -28,6 +28,9 @@ void run() {
   if (plan.purpose == BootPurpose::kWriteKeptSectors) {
     return write_kept_sectors(plan.guest);
   }
+  if (plan.purpose == BootPurpose::kChangeImage) {
+    return change_image(plan);
+  }
   if (plan.guest.reports_assertions) {
     std::filesystem::copy_file(kSdkLibraryFile, SIMCLOCK_SDK_LIBRARY);
   }

@@ -23,6 +23,7 @@ inline constexpr const char* kStagingFolder = "mnt";
 inline constexpr const char* kHostBootFolder = "boot";
 inline constexpr const char* kHostBundleFolder = "bundle";
 inline constexpr const char* kLowerTree = "/";
+inline constexpr const char* kFormerLowerTree = "former";  // While the image is changed.
 
 struct ServedNames {
   std::vector<guest::NameBook::Entry> guests;
@@ -39,7 +40,7 @@ struct KeptSectors {
   uint64_t disk = 0;
 };
 
-enum class BootPurpose : uint8_t { kRun, kExport, kWriteKeptSectors };
+enum class BootPurpose : uint8_t { kRun, kExport, kWriteKeptSectors, kChangeImage };
 
 struct BootPlan {
   scenario::Guest guest;
@@ -47,9 +48,10 @@ struct BootPlan {
   BootPurpose purpose = BootPurpose::kRun;
   std::optional<ServedNames> names;  // If init is to serve them.
   bool has_control_group = false;
+  std::vector<uint64_t> written_copies;  // For a change of image: in order, as SIMCLOCK_FILE_WRITTEN names them.
 
   [[nodiscard]] bool is_disk_blank(size_t number = 0) const { return are_disks_blank[number] != 0; }
-  SIMCLOCK_FIELDS(guest, are_disks_blank, purpose, names, has_control_group)
+  SIMCLOCK_FIELDS(guest, are_disks_blank, purpose, names, has_control_group, written_copies)
 };
 
 // The value of SIMCLOCK_ORDER_SIGNAL is one of these, negated, or else a step of CLOCK_REALTIME.
@@ -93,7 +95,7 @@ struct InitNotice {
     kObeyed,        // One order.
     kFlipped,       // `value` is the bit's number, and the bytes are its file's path.
     kCorrupted,     // One `corrupt` event is over.
-    kSynced,        // The kept sectors are.
+    kSynced,        // The kept sectors are, or the change of image is.
     kAllKilled,     // At the end of the run.
     kTrouble,       // The bytes say why init cannot go on.
     kFileBegin,     // `index` is the depth, `value` the mode, and the bytes are its name in its folder.

@@ -6,8 +6,8 @@
 
 namespace simclock::kernel {
 
-// Puts another image under all that a guest has made, changed or removed, as if an overlay got another lower layer.
-// What is in `staying` keeps all that it has. No process may be left.
+// Puts another image under all that a guest has made, written, moved or removed. What is in `staying` keeps all that it
+// has. It must come just after a power loss.
 void swap_image(StoredDirectory& root, const HostPath& image, const std::set<const Node*>& staying);
 
 }  // namespace simclock::kernel

@@ -203,6 +203,7 @@ void TreeLayout::change_image(const HostPath& image) {
     }
   }
   swap_image(*volume_.root(), image, staying);
+  join_second_places();
   if (!volume_.root()->entry("tmp")) {
     put_folder_at(volume_, "/tmp", {.permissions = kSharedFolder});
   }

@@ -131,6 +131,14 @@ class Node : public std::enable_shared_from_this<Node> {
   [[nodiscard]] bool pristine() const { return pristine_ && !extras_; }
   void mark_pristine() { pristine_ = true; }
   void keep_loaded() { pristine_ = false; }
+  // Whether it has stayed through a change of image as the guest's, whatever a later image has under its name.
+  [[nodiscard]] bool is_own() const { return is_own_; }
+  void make_own() {
+    is_own_ = true;
+    keep_loaded();
+  }
+  // While nothing has it open.
+  void renumber(uint64_t inode) { inode_ = inode; }
 
   // Whether a power loss is yet to come that would undo its changes.
   [[nodiscard]] bool is_at_risk() const;
@@ -173,6 +181,7 @@ class Node : public std::enable_shared_from_this<Node> {
   Mount mount_;
   bool open_to_all_;
   bool pristine_ = false;
+  bool is_own_ = false;
   bool is_mount_point_ = false;
   bool is_read_only_mount_ = false;
 };

@@ -179,8 +179,18 @@ size_t StoredDirectory::drop_unused() {
   return kept;
 }
 
-Result<std::shared_ptr<Node>> HostDirectory::load(std::string_view name) {
-  return load_host_node(*this, name, path_ / name);
+void StoredDirectory::forget_entry(std::string_view name) {
+  const auto found = entries_.find(name);
+  detach(*found->second);
+  entries_.erase(found);
+}
+
+Result<std::shared_ptr<Node>> StoredDirectory::load(std::string_view name) {
+  return lower_ ? load_host_node(*this, name, *lower_ / name) : Errno{ENOENT};
+}
+
+Result<std::vector<NameAndType>> StoredDirectory::lower_names() {
+  return lower_ ? lower_->list() : std::vector<NameAndType>{};
 }
 
 NodeInfo info_from(const Directory& folder, std::string_view name, const HostPath& path, const HostPath::Facts& facts) {

@@ -11,7 +11,7 @@
 
 namespace simclock::kernel {
 
-// A folder that a guest can change. A subclass may put a lower layer under its entries, which is loaded name by name.
+// A folder that a guest can change. It may have a lower layer under its entries, which is loaded name by name.
 class StoredDirectory : public Directory {
  public:
   using Entries = std::map<std::string, std::shared_ptr<Node>, std::less<>>;
@@ -41,49 +41,37 @@ class StoredDirectory : public Directory {
   [[nodiscard]] bool was_moved() const;
   // Drops whatever is unused and can be loaded again. Gives the number of entries that stay.
   size_t drop_unused();
-  // Those names are the lower layer's to answer for again.
-  template <class Choose>
-  void forget_entries_if(Choose choose) {
-    std::erase_if(entries_, [&](const auto& entry) {
-      const bool goes = entry.second && choose(*entry.second);
-      if (goes) {
-        detach(*entry.second);
-      }
-      return goes;
-    });
-  }
+  // That name is the lower layer's to answer for again.
+  void forget_entry(std::string_view name);
+  // No lower layer will show anything under that name.
+  void hide_if_absent(std::string_view name) { entries_.try_emplace(std::string(name)); }
+  // A folder of the host's, the scenario's or the image's. One that the guest has made may get it from a new image.
+  [[nodiscard]] const HostPath* lower_layer_if_any() const { return lower_.get(); }
+  void set_lower_layer(HostPath path) { lower_ = std::make_unique<HostPath>(std::move(path)); }
 
  protected:
-  [[nodiscard]] virtual bool has_lower_layer() const { return false; }
-  virtual Result<std::shared_ptr<Node>> load(std::string_view /*name*/) { return Errno{ENOENT}; }
-  virtual Result<std::vector<NameAndType>> lower_names() { return std::vector<NameAndType>{}; }
+  [[nodiscard]] virtual bool has_lower_layer() const { return lower_ != nullptr; }
+  virtual Result<std::shared_ptr<Node>> load(std::string_view name);
+  virtual Result<std::vector<NameAndType>> lower_names();
 
  private:
   void attach(std::string_view name, Node& node);
   void detach(Node& node);
 
   Entries entries_;  // Null hides a name of the lower layer.
+  std::unique_ptr<HostPath> lower_;
   uint32_t subfolders_ = 0;
   uint32_t pages_ = 1;
   int64_t bytes_of_names_ = 0;  // Beyond those of the lower layer.
   uint64_t first_place_ = 0;    // As `inode_for` numbers it.
 };
 
-// A folder whose lower layer is one of the host's, the scenario's or the image's.
+// A folder that has a lower layer from the start.
 class HostDirectory : public StoredDirectory {
  public:
-  HostDirectory(const NodeInfo& info, HostPath path) : StoredDirectory(info), path_(std::move(path)) {}
+  HostDirectory(const NodeInfo& info, HostPath path) : StoredDirectory(info) { set_lower_layer(std::move(path)); }
 
-  [[nodiscard]] const HostPath& lower_layer() const { return path_; }
-  void set_lower_layer(HostPath path) { path_ = std::move(path); }
-
- protected:
-  [[nodiscard]] bool has_lower_layer() const override { return true; }
-  Result<std::shared_ptr<Node>> load(std::string_view name) override;
-  Result<std::vector<NameAndType>> lower_names() override { return path_.list(); }
-
- private:
-  HostPath path_;
+  [[nodiscard]] const HostPath& lower_layer() const { return *lower_layer_if_any(); }
 };
 
 // What `path` is like as `name` in `folder`.

@@ -44,6 +44,10 @@ class Volume final {
   // The one node for all the names of a file of the image. Null until it is set.
   std::shared_ptr<Node>& node_with_links(uint64_t inode) { return nodes_with_links_[inode]; }
   [[nodiscard]] const auto& nodes_with_links() const { return nodes_with_links_; }
+  template <class Choose>
+  void forget_nodes_with_links_if(Choose choose) {
+    std::erase_if(nodes_with_links_, [&](const auto& each) { return !each.second || choose(*each.second); });
+  }
   // Leaves only the host's tree, or the image.
   void clear_root();
   bool has_mount_points = false;
@@ -51,6 +55,7 @@ class Volume final {
   SecondPlaces second_places;
 
   uint64_t next_inode_number() { return next_inode_++; }
+  [[nodiscard]] bool has_counted_out(uint64_t inode) const { return inode < next_inode_; }
   // For a node that is made now.
   NodeInfo new_node(Mount mount, uint32_t mode, uint32_t uid, uint32_t gid);
   // A file in memory that is in no folder.

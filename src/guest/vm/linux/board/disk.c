@@ -4,6 +4,7 @@
 #include <linux/hrtimer.h>
 #include <linux/init.h>
 #include <linux/major.h>
+#include <linux/pagemap.h>
 #include <linux/sizes.h>
 #include <linux/slab.h>
 #include <linux/time-internal.h>
@@ -184,11 +185,21 @@ static void move_sectors(struct bio* bio) {
   }
 }
 
+// ext4 writes back the pages of just one file with each request.
+static void note_written_back(struct bio* bio) {
+  struct folio* const first = bio_op(bio) == REQ_OP_WRITE && bio_has_data(bio) ? page_folio(bio_page(bio)) : NULL;
+
+  if (first && folio_test_writeback(first) && folio_mapping(first)) {
+    simclock_note_saved_bytes(folio_inode(first));
+  }
+}
+
 static void submit(struct bio* bio) {
   struct request_in_flight* const request = join_queue(bio);
 
   if (bio->bi_status == BLK_STS_OK && !makes_zeros(bio)) {
     move_sectors(bio);
+    note_written_back(bio);
   }
   await_answer(request);
 }

@@ -19,6 +19,18 @@ void simclock_note_replacement(struct inode* by) {
   }
 }
 
+// A copy may have been made for an open or a rename alone, and a new image must know whether it was written. The worker
+// keeps that record, since one in the journal would cost a commit, and could be saved without the bytes.
+// ext4 has no use for i_private.
+void simclock_watch_copy(struct inode* copy) { copy->i_private = copy; }
+
+void simclock_note_saved_bytes(struct inode* file) {
+  if (file->i_sb->s_magic == EXT4_SUPER_MAGIC && file->i_private) {
+    file->i_private = NULL;
+    simclock_ask(SIMCLOCK_FILE_WRITTEN, (u64)file->i_generation << 32 | file->i_ino, NULL, 0);
+  }
+}
+
 // The worker has the bytes, so any of the disk's will do, if they are in sequence just when the file's are.
 // Gives the last of the requests, yet to be submitted.
 static struct bio* ask_disk_for(int handle, loff_t offset, size_t bytes) {

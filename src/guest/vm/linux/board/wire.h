@@ -51,7 +51,8 @@ enum simclock_request_kind {
   SIMCLOCK_FILE_OPEN,    // The reply's `time` is a handle, which needs no closing.
   SIMCLOCK_FILE_READ,    // The payload is a 32-bit handle instead. The reply has the most that fits from offset `time`.
   SIMCLOCK_FILE_SPEND_WARMTH,  // The payload is a simclock_file_pages. It gives how many of them were named before.
-  SIMCLOCK_FILE_SHARE,  // For a handle's number: it fills the chunk with offset `time`, and gives the file's first.
+  SIMCLOCK_FILE_SHARE,    // For a handle's number: it fills the chunk with offset `time`, and gives the file's first.
+  SIMCLOCK_FILE_WRITTEN,  // A program's bytes have reached a given file's copy. `time` is its generation, then inode.
 
   // For `time` bytes. The reply's `time` is when the disk answers, and its `free_until` when the queue will be empty.
   // The payload of these three is a simclock_sectors. The sectors of all the disks are numbered in one row.
