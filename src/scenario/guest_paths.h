@@ -51,13 +51,27 @@ inline std::string first_place_of(const Guest& guest, const std::string& path) {
   return path;
 }
 
-// The folder of one of the guest's `disks` that holds the path. Null if it is on the guest's own disk, or in memory.
-inline const GuestMount* disk_mounted_over(const Guest& guest, const std::filesystem::path& path) {
-  const GuestMount* innermost = nullptr;
+// Where one of its `files` goes.
+inline std::string place_of(const Guest& guest, const GuestFile& file) {
+  return first_place_of(guest, std::filesystem::path(guest.working_folder) / file.name);
+}
+
+// The number of the innermost of the guest's `disks` whose folder has the path, or else 0. A mount there lies on it.
+inline uint8_t disk_holding(const Guest& guest, const std::filesystem::path& path) {
+  uint8_t disk = 0;
   for (const GuestMount& mount : guest.mounts) {
-    innermost = mount.kind != GuestMount::Kind::kWhatIsThere && is_within(path, mount.path) ? &mount : innermost;
+    disk = mount.disk != 0 && is_within(path, mount.path) ? mount.disk : disk;
   }
-  return innermost != nullptr && innermost->disk != 0 ? innermost : nullptr;
+  return disk;
+}
+
+// For a path in one of the guest's `files`. A mount inside that hides it only if it brings contents of its own.
+inline bool is_hidden_by_mount(const Guest& guest, const std::string& sent, const std::filesystem::path& path) {
+  using enum GuestMount::Kind;
+  return std::ranges::any_of(guest.mounts, [&](const GuestMount& mount) {
+    return mount.kind != kWhatIsThere && mount.kind != kEmpty && mount.kind != kInMemory && mount.path != sent &&
+           is_within(mount.path, sent) && is_within(path, mount.path);
+  });
 }
 
 // Where in the bundle a guest's absolute path leads, if it lies among what the guest is given. It may not exist.
@@ -75,7 +89,10 @@ inline std::optional<std::filesystem::path> bundled_at(const Guest& guest, const
     consider(mount.path, mount.kind == GuestMount::Kind::kBundled ? mount.source : "");
   }
   for (const GuestFile& file : guest.files) {
-    consider(first_place_of(guest, std::filesystem::path(guest.working_folder) / file.name), file.bundled);
+    if (const std::string place = place_of(guest, file);
+        is_within(path, place) && !is_hidden_by_mount(guest, place, path)) {
+      consider(place, file.bundled);
+    }
   }
   return found;
 }

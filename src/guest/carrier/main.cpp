@@ -114,9 +114,9 @@ void take(const Words& words) {
       std::this_thread::sleep_for(100ms);
       address = present_address(words[next], address);
     }
+    // The guest's programs must find the copy again after a power loss. Each may lie on another disk.
+    check_call(syncfs(FileDescriptor::open(words[next + 4], 0).get()), "sync " + words[next + 4]);
   }
-  // The guest's programs must find the copy again after a power loss.
-  check_call(syncfs(FileDescriptor::open(words.back(), 0).get()), "sync " + words.back());
 }
 
 }  // namespace

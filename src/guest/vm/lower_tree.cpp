@@ -8,8 +8,8 @@
 
 #include "guest/kernel/files/standard_files.h"
 #include "guest/kernel/files/storage/host_io.h"
+#include "guest/kernel/files/storage/sent_files.h"
 #include "guest/world.h"
-#include "scenario/guest_paths.h"
 
 namespace simclock::vm {
 
@@ -60,36 +60,25 @@ LowerTree::LowerTree(GuestId id, Versions versions, std::map<std::string, std::s
   put("/etc/mtab", Place::holding("/proc/self/mounts", S_IFLNK | 0777));
   if (!has_image) {
     put("/run", Place::folder());
-    // Init covers these, but would bring what the host has there back with a mount inside them.
-    for (const char* own : {"/tmp", "/var/tmp", scenario::kWorkingFolder}) {
-      if (std::ranges::any_of(spec.mounts, [&](const auto& mount) { return scenario::is_within(mount.path, own); })) {
-        put(own, own == std::string_view(scenario::kWorkingFolder) ? users_folder : Place::folder(01777));
-      }
-    }
+    // Init covers these, but a mount in or around them would bring back what the host has there.
+    put("/tmp", Place::folder(01777));
+    put("/var/tmp", Place::folder(01777));
+    put(scenario::kWorkingFolder, users_folder);
     if (const auto cache = Place::of(HostPath::bundle() / scenario::kBundledLoaderCache, scenario::User::root())) {
       put("/etc/ld.so.cache", *cache);
     }
   } else if (!find("/tmp")) {
     put("/tmp", Place::folder(01777));
   }
-  for (const scenario::GuestMount& mount : spec.mounts) {
-    if (mount.kind == Kind::kWhatIsThere) {
-      if (!mount.follows_image() && versions.of_volumes != versions.present) {
-        const HostPath present = std::exchange(root_, HostPath::root_of(id, versions.of_volumes));
-        const Result<Place> first = find(mount.path);
-        root_ = present;
-        put_unless_a_folder_is_there(fs::path(mount.path).parent_path(), Place::folder());
-        laid_over_[mount.path] = first ? *first : Place::folder();
-      }
-      put_unless_a_folder_is_there(mount.path, has_image ? Place::folder() : users_folder);
-    } else if (mount.kind == Kind::kOfImage) {
-      const Result<Place> folder = Place::of(HostPath::mounted_from_image(id, &mount - spec.mounts.data()), user_);
-      put(mount.path, folder ? *folder : Place::folder());
-    } else if (mount.kind != Kind::kSecondPlace) {
-      put(mount.path, mount.kind == Kind::kBundled ? bundled(mount.source)
-                      : mount.kind == Kind::kText  ? Place::holding(mounted_texts_.emplace_back(mount.source),
-                                                                    S_IFREG | mount.permissions, user_)
-                                                   : Place::folder(mount.permissions, user_));
+  const scenario::Layout layout(spec);
+  for (const scenario::Area& area : layout.areas()) {
+    if (area.mount) {
+      // Init takes what a further disk has from here only while that is blank.
+      put_mount(id, area, *area.mount, area.is_on_further_disk() ? versions.present : versions.of_volumes);
+    }
+    for (const scenario::Seed& seed : kernel::single_seeds_of(area)) {
+      seed.kind == scenario::Seed::Kind::kWorkingFolder ? put_unless_a_folder_is_there(seed.path, users_folder)
+                                                        : put(seed.path, bundled(seed.bundled), users_folder);
     }
   }
   // Init binds the first place over the second.
@@ -101,13 +90,29 @@ LowerTree::LowerTree(GuestId id, Versions versions, std::map<std::string, std::s
       put(mount.path, S_ISDIR(find(mount.source)->facts.mode) ? Place::folder() : Place::holding("", S_IFREG | 0644));
     }
   }
-  put_unless_a_folder_is_there(scenario::first_place_of(spec, spec.working_folder), users_folder);
-  // Without an image, the working folder is init's to fill.
-  if (has_image) {
-    for (const scenario::GuestFile& file : spec.files) {
-      put(scenario::first_place_of(spec, fs::path(spec.working_folder) / file.name), bundled(file.bundled),
-          users_folder);
+}
+
+void LowerTree::put_mount(GuestId id, const scenario::Area& area, size_t index, scenario::Version version) {
+  const scenario::GuestMount& mount = guest::world().scenario().guests[id].mounts[index];
+  if (area.kind == Kind::kWhatIsThere) {
+    const Place made = Place::folder(0755, area.is_users ? user_ : scenario::User::root());
+    if (!mount.follows_image()) {
+      const HostPath present = std::exchange(root_, HostPath::root_of(id, version));
+      const Result<Place> first = find(area.path);
+      root_ = present;
+      put_unless_a_folder_is_there(fs::path(area.path).parent_path(), Place::folder());
+      laid_over_[area.path] = first ? *first : made;
     }
+    put_unless_a_folder_is_there(area.path, made);
+  } else if (area.kind == Kind::kOfImage) {
+    const Result<Place> folder = Place::of(HostPath::mounted_from_image(id, index, version).only_if_folder(), user_);
+    put(area.path, folder ? *folder : Place::folder());
+  } else if (area.kind == Kind::kBundled) {
+    put(area.path, bundled(mount.source));
+  } else if (area.kind == Kind::kText) {
+    put(area.path, Place::holding(mounted_texts_.emplace_back(mount.source), S_IFREG | area.permissions, user_));
+  } else if (area.kind != Kind::kSecondPlace) {
+    put(area.path, Place::folder(area.permissions, user_));
   }
 }
 

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "guest/kernel/files/storage/host_path.h"
-#include "scenario/scenario.h"
+#include "scenario/layout.h"
 
 namespace simclock::vm {
 
@@ -28,7 +28,8 @@ struct Place {
 };
 
 // What lies under a VM's own writes: the host's tree or the guest's image, with its mounts, its own files of /etc,
-// and a folder for everything that init mounts.
+// and a folder for everything that init mounts. It has the first contents of every area of the guest's layout, and
+// init copies those that do not lie in the overlay.
 class LowerTree {
  public:
   // Whose images it shows.
@@ -45,6 +46,7 @@ class LowerTree {
   [[nodiscard]] Result<std::vector<kernel::NameAndType>> list(const std::string& path) const;
 
  private:
+  void put_mount(GuestId id, const scenario::Area& area, size_t index, scenario::Version version);
   void put(const std::string& path, Place place, const Place& on_the_way = Place::folder());
   void put_unless_a_folder_is_there(const std::string& path, const Place& folder,
                                     const Place& on_the_way = Place::folder());

@@ -55,9 +55,10 @@ void read_emptied_disks(const Field& event, const Guest& guest, Renewal& renewal
     words.push_back(fmt::format("an empty disk `{}`", name));
   }
   for (const GuestMount& mount : guest.mounts) {
-    if (mount.is_copy && std::ranges::count(renewal.emptied_disks, 0) > 0) {
-      event.require("disk").fail(
-          fmt::format("another guest fills {}'s {} only once, so its disk cannot be emptied", guest.name, mount.path));
+    if (mount.is_copy && std::ranges::count(renewal.emptied_disks, disk_holding(guest, mount.path)) > 0) {
+      event.require(event.find("disk") ? "disk" : "disks")
+          .fail(fmt::format("another guest fills {}'s {} only once, so its disk cannot be emptied", guest.name,
+                            mount.path));
     }
   }
 }
@@ -167,6 +168,12 @@ void RenewalReader::read_programs(const Field& event, GuestId id, Renewal& renew
     read_tree(field, bundle_, fresh);
     require_same_places(guest, fresh, *image);
     renewal.image = fresh.image;
+    for (const GuestMount& mount : fresh.mounts) {
+      if (mount.kind == GuestMount::Kind::kOfImage &&
+          std::ranges::find(guest.mounts, mount.path, &GuestMount::path)->source != mount.source) {
+        moved_sources_.emplace(id, std::pair(*image, mount.path));
+      }
+    }
   }
   Guest version = version_of(guest, renewal);
   version.processes = read_processes(field, version, programs_, Random());
@@ -220,6 +227,17 @@ void RenewalReader::add_command(const Field& command, Expectation expect, Guest&
 }
 
 void RenewalReader::finish() {
+  for (const auto& [id, moved] : moved_sources_) {
+    const Guest& guest = guests_[id];
+    const uint32_t disk = disk_holding(guest, moved.second);
+    if (std::ranges::any_of(guest.renewals,
+                            [&](const Renewal& each) { return std::ranges::count(each.emptied_disks, disk) > 0; })) {
+      moved.first.fail(
+          fmt::format("this image's links would move the folder that refills {}'s {} once its disk is "
+                      "emptied; give that mount an `image`",
+                      guest.name, moved.second));
+    }
+  }
   for (const auto& [id, run] : runs_without_image_) {
     const Guest& guest = guests_[id];
     if (std::ranges::any_of(guest.renewals,

@@ -42,6 +42,8 @@ class RenewalReader {
   std::vector<Guest>& guests_;
   std::map<std::string, Group> by_name_;
   std::map<GuestId, Field> runs_without_image_;  // For messages only: their scopes are gone.
+  // New images in which a mount's `from_image` leads to another path, each with that mount's.
+  std::multimap<GuestId, std::pair<Field, std::string>> moved_sources_;
 };
 
 }  // namespace simclock::scenario

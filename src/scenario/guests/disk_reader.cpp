@@ -214,15 +214,6 @@ void fit_disks_to_vm(const Field& field, Guest& guest) {
       entry.fail(fmt::format("a guest of kind: vm may have at most {} `disks`, and 15TiB in all", kMostDisksOfVm));
     }
   }
-  for (const GuestFile& file : guest.files) {
-    const std::string path = first_place_of(guest, std::filesystem::path(guest.working_folder) / file.name);
-    if (!guest.image.empty() && disk_mounted_over(guest, path) != nullptr) {
-      field.require("files").fail(fmt::format(
-          "a guest of kind: vm with an `image` cannot have `files` on one of its `disks`, as {} would be; give that "
-          "file under `mounts`",
-          path));
-    }
-  }
 }
 
 void read_disk(const Field& field, Disk& disk) {

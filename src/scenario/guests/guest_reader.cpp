@@ -9,6 +9,7 @@
 #include "scenario/guests/container_reader.h"
 #include "scenario/guests/cpu_reader.h"
 #include "scenario/guests/disk_reader.h"
+#include "scenario/guests/kept_paths.h"
 #include "scenario/guests/members.h"
 #include "scenario/guests/name_reader.h"
 #include "scenario/guests/process_reader.h"
@@ -67,8 +68,8 @@ void refuse_plain_file_above(const GuestFile& file, std::span<const GuestFile> f
 }
 
 // A map from names to sources, or a list of sources that keep their own names.
-std::vector<GuestFile> read_files(const Field& guest, Bundle& bundle) {
-  const auto field = guest.find("files");
+std::vector<GuestFile> read_files(const Field& settings, const Guest& guest, Bundle& bundle) {
+  const auto field = settings.find("files");
   if (!field) {
     return {};
   }
@@ -96,6 +97,7 @@ std::vector<GuestFile> read_files(const Field& guest, Bundle& bundle) {
   }
   for (const GuestFile& file : files) {
     refuse_plain_file_above(file, files, bundle, entries.at(file.name));
+    entries.at(file.name).blame([&] { refuse_clash_with_mounts(file, guest, bundle); });
   }
   return files;
 }
@@ -137,8 +139,8 @@ void read_hosting(const Field& field, Guest& guest) {
   }
 }
 
-Keep read_keep(const Field& guest) {
-  const auto field = guest.find("keep");
+Keep read_keep(const Field& settings, const Guest& guest) {
+  const auto field = settings.find("keep");
   if (!field) {
     return std::nullopt;
   }
@@ -148,15 +150,17 @@ Keep read_keep(const Field& guest) {
     return patterns;
   }
   for (const Field& item : field->items()) {
-    std::string pattern = item.text();
-    item.blame([&] { Budget::spend(sizeof(std::string) + pattern.size()); });
+    const std::string pattern = item.text();
     if (!field->is_list() && pattern.find_first_of("*?[./") == std::string::npos) {
       item.fail(fmt::format("expected all, none or a list of patterns; for the file or folder, write [{}]", pattern));
     }
     if (pattern.empty() || pattern.starts_with('/') || ("/" + pattern + "/").find("/../") != std::string::npos) {
       item.fail("a pattern names files inside the guest's working folder, such as \"*.log\" or data/wal");
     }
-    patterns.push_back(std::move(pattern));
+    for (std::string& each : patterns_in_results(pattern, guest)) {
+      item.blame([&] { Budget::spend(sizeof(std::string) + each.size()); });
+      patterns.push_back(std::move(each));
+    }
   }
   return patterns;
 }
@@ -289,12 +293,12 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
       read_container(field, guest);
       guest.disks = read_named_disks(field);
       read_tree(field, bundle, guest);
-      guest.files = read_files(field, bundle);
+      guest.files = read_files(field, guest, bundle);
       guest.processes = read_processes(field, guest, programs, Random(seed, "start " + guest.name));
       cues.read_guest(field, guest, programs, Random(seed, "delay " + guest.name));
       read_models(field, profiles, guest);
       read_hosting(field, guest);
-      guest.keep = read_keep(field);
+      guest.keep = read_keep(field, guest);
       if (guest.kind == GuestKind::kVm) {
         read_vm_settings(field, epoch_seconds, guest);
       } else {

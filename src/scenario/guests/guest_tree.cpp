@@ -39,7 +39,8 @@ GuestTree::Thing GuestTree::at(fs::path path) const {
     return {.type = fs::is_directory(source) ? uint32_t{S_IFDIR} : S_IFREG, .on_this_machine = source};
   }
   if (mount == nullptr || mount->kind == Kind::kOfImage) {
-    const rootfs::Image& image = bundle_.image_named(mount == nullptr ? guest_.image : mount->image);
+    const rootfs::Image& image =
+        bundle_.image_named(mount == nullptr || mount->image.empty() ? guest_.image : mount->image);
     const rootfs::Entry* entry = image.find(mount == nullptr ? path : in_source_of(*mount, path));
     return {.type = entry == nullptr ? 0 : entry->mode & S_IFMT,
             .link_target = image.target_of(entry),

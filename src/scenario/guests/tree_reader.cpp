@@ -169,11 +169,12 @@ GuestMount read_settings_of_mount(const Field& entry, Bundle& bundle, const Gues
   if (const auto folder = entry.find("from_image")) {
     is(Kind::kOfImage, 0);
     const auto other = entry.find("image");
-    mount.image = other ? add_image(*other, bundle) : guest.image;
-    if (mount.image.empty()) {
+    mount.image = other ? add_image(*other, bundle) : "";  // The guest's may change.
+    const std::string& image = other ? mount.image : guest.image;
+    if (image.empty()) {
       folder->fail("neither this mount nor its guest has an `image`");
     }
-    const rootfs::Image::Place place = bundle.image_named(mount.image).resolve(folder->as(parse_guest_path));
+    const rootfs::Image::Place place = bundle.image_named(image).resolve(folder->as(parse_guest_path));
     if (place.entry != nullptr && !S_ISDIR(place.entry->mode)) {
       folder->fail(fmt::format("the image has a file where the folder {} would be", folder->text()));
     }
@@ -204,12 +205,15 @@ GuestMount read_settings_of_mount(const Field& entry, Bundle& bundle, const Gues
   return mount;
 }
 
+bool is_mount_of_file(const GuestMount& mount, const Bundle& bundle) {
+  return mount.kind == Kind::kText ||
+         (mount.kind == Kind::kBundled && !fs::is_directory(bundle.source_of_bundled(mount.source)));
+}
+
 GuestMount read_mount(const Field& entry, Bundle& bundle, const Guest& guest) {
   GuestMount mount = read_settings_of_mount(entry, bundle, guest);
-  bool is_folder = mount.kind != Kind::kText;
-  if (mount.kind == Kind::kBundled) {
-    is_folder = fs::is_directory(bundle.source_of_bundled(mount.source));
-  } else if (mount.kind == Kind::kSecondPlace) {
+  bool is_folder = !is_mount_of_file(mount, bundle);
+  if (mount.kind == Kind::kSecondPlace) {
     const GuestTree tree(guest, bundle);
     mount.source = tree.resolve(mount.source);
     is_folder = tree.at(mount.source).type != S_IFREG;
@@ -265,7 +269,7 @@ void check_second_place(const GuestMount& mount, const Guest& guest) {
   }
 }
 
-// A disk's folder is an empty mount. One of `mounts` at the same path may name it as a volume, or fill it.
+// A disk's folder is an empty mount, unless one of `mounts` at the same path gives it other first contents.
 void mount_disk_of(const Field& at, uint8_t disk, const Bundle& bundle, std::map<fs::path, Field>& by_path,
                    Guest& guest) {
   const fs::path path = at.blame([&] { return place_for(parse_guest_path(at.text()), true, guest, bundle); });
@@ -284,8 +288,8 @@ void mount_disk_of(const Field& at, uint8_t disk, const Bundle& bundle, std::map
     mount->kind = Kind::kEmpty;
     mount->permissions = 0755;
   }
-  if (mount->kind != Kind::kEmpty) {
-    at.fail(fmt::format("a disk begins empty, and `mounts` puts something else at {}", mount->path));
+  if (mount->in_memory() || mount->kind == Kind::kSecondPlace || is_mount_of_file(*mount, bundle)) {
+    at.fail(fmt::format("a disk is a folder of its own, and `mounts` puts something else at {}", mount->path));
   }
   mount->disk = disk;
 }
@@ -349,6 +353,34 @@ void read_user(const Field& field, const rootfs::Image* image, Guest& guest) {
 }
 
 }  // namespace
+
+void refuse_clash_with_mounts(const GuestFile& file, const Guest& guest, const Bundle& bundle) {
+  const std::string place = place_of(guest, file);
+  const auto is_plain_file = [&](const fs::path& name) {
+    return bundle.has(name) && !fs::is_directory(bundle.source_of_bundled(name));
+  };
+  if (place == "/dev") {
+    throw InputError("/dev is the guest's own, so nothing can be put there");
+  }
+  refuse_special_place(place);
+  if (place == "/dev/shm" && is_plain_file(file.bundled)) {
+    throw InputError("this is a file, and /dev/shm is a folder");
+  }
+  for (const GuestMount& mount : guest.mounts) {
+    const bool is_file = is_mount_of_file(mount, bundle);
+    if (is_file && is_within(place, mount.path)) {
+      throw InputError(fmt::format("`mounts` puts a file at {} already", mount.path));
+    }
+    // What a mount hides may be of any type, but the way to it may not.
+    for (fs::path folder = mount.path; is_within(folder, place); folder = folder.parent_path()) {
+      if (!is_hidden_by_mount(guest, place, folder) &&
+          is_plain_file(file.bundled + folder.native().substr(place.size()))) {
+        throw InputError(
+            fmt::format("this makes {} a file, but the mount at {} needs a folder there", folder.string(), mount.path));
+      }
+    }
+  }
+}
 
 void read_tree(const Field& field, Bundle& bundle, Guest& guest) {
   const auto image = field.find("image");

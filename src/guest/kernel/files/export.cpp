@@ -73,12 +73,15 @@ bool lies_in_moved_folder(const Node& node) {
 }
 
 // What the guest has made or changed below `top`, and the folders that lead there. All of that is loaded.
-std::set<const Node*> find_changes(StoredDirectory& top) {
+std::set<const Node*> find_changes(StoredDirectory& top, const ExportedMounts& mounts) {
   load_other_names_of_changes(top);
   std::set<const Node*> changes;
   for (const StoredDirectory* folder : top.folders_from_below()) {
     for (const auto& [name, node] : folder->loaded_entries()) {
-      if (node && lies_with(*node, *folder) && (is_changed(*node) || changes.contains(node.get()))) {
+      const auto mount = mounts.in_place_of.find(node.get());
+      if (mount != mounts.in_place_of.end()
+              ? mount->second != nullptr
+              : node && lies_with(*node, *folder) && (is_changed(*node) || changes.contains(node.get()))) {
         changes.insert({node.get(), folder});
       }
     }
@@ -89,22 +92,18 @@ std::set<const Node*> find_changes(StoredDirectory& top) {
 // With no recursion, since a guest chooses the depth.
 class TreeExport {
  public:
-  TreeExport(StoredDirectory& top, guest::FileSink& sink) : top_(top), sink_(sink) {}
+  TreeExport(StoredDirectory& top, const ExportedMounts& mounts, guest::FileSink& sink)
+      : top_(top), mounts_(mounts), sink_(sink) {}
 
-  void run(bool only_changes, const std::map<std::string, StoredDirectory*>& volumes) {
-    for (const auto& [name, folder] : volumes) {
+  void run(bool only_changes) {
+    changes_ = only_changes ? find_changes(top_, mounts_) : std::set<const Node*>{};
+    // The volumes come first, since whatever comes second under one name gets another.
+    for (const auto& [name, folder] : mounts_.volumes) {
       later_.emplace_back(scenario::kVolumeFolderPrefix + name, folder, true);
-      if (folder->is_mount_point()) {  // One that is mounted a second time stays in its first place too.
-        volumes_.insert(folder);
-      }
     }
-    changes_ = only_changes ? find_changes(top_) : std::set<const Node*>{};
+    export_what_waits();
     export_below(top_, "", !only_changes || lies_in_moved_folder(top_));
-    for (; !later_.empty(); later_.pop_front()) {
-      const auto& [name, folder, is_whole] = later_.front();
-      export_node(*folder, name, sink_);
-      export_below(*folder, name + "/", is_whole);
-    }
+    export_what_waits();
   }
 
  private:
@@ -115,6 +114,14 @@ class TreeExport {
     bool is_whole = true;
     size_t next = 0;
   };
+
+  void export_what_waits() {
+    for (; !later_.empty(); later_.pop_front()) {
+      const auto& [name, folder, is_whole] = later_.front();
+      export_node(*folder, name, sink_);
+      export_below(*folder, name + "/", is_whole);
+    }
+  }
 
   Level level_of(StoredDirectory& folder, size_t prefix_size, bool is_whole) const {
     if (!is_whole && !folder.was_moved()) {
@@ -138,21 +145,26 @@ class TreeExport {
         continue;
       }
       const DirectoryEntry& entry = level.entries[level.next++];
-      const auto node = level.folder->entry(entry.name);
-      if (!node || volumes_.contains(node->get()) || !lies_with(**node, *level.folder) ||
-          !(S_ISDIR(entry.type) || S_ISREG(entry.type) || S_ISLNK(entry.type))) {
+      const auto found = level.folder->entry(entry.name);
+      Node* node = found ? found->get() : nullptr;
+      const auto mount = mounts_.in_place_of.find(node);
+      const bool is_mount = mount != mounts_.in_place_of.end();
+      node = is_mount ? mount->second : node;
+      if (node == nullptr || !(is_mount || lies_with(*node, *level.folder)) ||
+          !(node->is_folder() || node->type() == S_IFREG || node->type() == S_IFLNK)) {
         continue;
       }
+      const bool is_whole_below = is_mount || level.is_whole;
       path.resize(level.prefix_size);
       path += entry.name;
-      auto* subfolder = dynamic_cast<StoredDirectory*>(node->get());
+      auto* subfolder = dynamic_cast<StoredDirectory*>(node);
       if (subfolder != nullptr && (levels.size() > kMostExportedLevels || path.size() > kLongestExportedPath)) {
-        move_to_top(*subfolder, path, level.is_whole);
+        move_to_top(*subfolder, path, is_whole_below);
         continue;
       }
-      export_node(**node, path, sink_);
+      export_node(*node, path, sink_);
       if (subfolder != nullptr) {
-        levels.push_back(level_of(*subfolder, (path += '/').size(), level.is_whole));
+        levels.push_back(level_of(*subfolder, (path += '/').size(), is_whole_below));
       }
     }
   }
@@ -171,9 +183,9 @@ class TreeExport {
   }
 
   StoredDirectory& top_;
+  const ExportedMounts& mounts_;
   guest::FileSink& sink_;
   std::set<const Node*> changes_;
-  std::set<const Node*> volumes_;
   std::deque<std::tuple<std::string, StoredDirectory*, bool>> later_;  // To go at the top, and whether whole.
   size_t moved_ = 0;
 };
@@ -206,9 +218,9 @@ void load_other_names_of_changes(StoredDirectory& top) {
   }
 }
 
-void export_folders(StoredDirectory& working_folder, bool only_changes,
-                    const std::map<std::string, StoredDirectory*>& volumes, guest::FileSink& sink) {
-  TreeExport(working_folder, sink).run(only_changes, volumes);
+void export_folders(StoredDirectory& working_folder, bool only_changes, const ExportedMounts& mounts,
+                    guest::FileSink& sink) {
+  TreeExport(working_folder, mounts, sink).run(only_changes);
 }
 
 }  // namespace simclock::kernel

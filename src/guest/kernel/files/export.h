@@ -21,10 +21,16 @@ inline constexpr size_t kMostExportedLevels = 4096;
 inline constexpr size_t kLongestExportedPath = 64 << 10;
 inline constexpr const char* kDeepFolderPrefix = "simclock-deep.";
 
-// Hands over the folders, regular files and links below the working folder, and then each volume under its name. With
-// `only_changes`, it leaves out of the first whatever is as the guest got it. Calls `sink` inside a
+struct ExportedMounts {
+  std::map<std::string, StoredDirectory*> volumes;  // By name.
+  // For the top of a mount: what is exported whole at its path, or null for nothing.
+  std::map<const Node*, Node*> in_place_of;
+};
+
+// Hands over each volume under its name, and the folders, regular files and links below the working folder. With
+// `only_changes`, it leaves out of the last whatever is as the guest got it. Calls `sink` inside a
 // Machine::WorkerScope.
-void export_folders(StoredDirectory& working_folder, bool only_changes,
-                    const std::map<std::string, StoredDirectory*>& volumes, guest::FileSink& sink);
+void export_folders(StoredDirectory& working_folder, bool only_changes, const ExportedMounts& mounts,
+                    guest::FileSink& sink);
 
 }  // namespace simclock::kernel

@@ -113,9 +113,7 @@ void FileSystem::lose_power() {
 
 void FileSystem::empty_disk(size_t number) { layout_->empty_disk(number); }
 
-void FileSystem::change_image(uint32_t version) {
-  layout_->change_image(HostPath::root_of(volume_->kernel().id(), version));
-}
+void FileSystem::change_image(uint32_t version) { layout_->change_image(version); }
 
 void FileSystem::renew_for_container() {
   layout_->renew_memory_mounts();
@@ -139,16 +137,10 @@ void FileSystem::save(ByteSink& image) { volume_->scratch().save(image); }
 void FileSystem::restore(ByteSource& image) { volume_->scratch().restore(image); }
 
 void FileSystem::export_files(guest::FileSink& sink) {
-  const std::vector<scenario::GuestMount>& mounts = volume_->kernel().spec().mounts;
-  std::map<std::string, StoredDirectory*> volumes;
-  for (size_t index = 0; index < mounts.size(); ++index) {
-    if (!mounts[index].volume.empty()) {
-      volumes[mounts[index].volume] =
-          static_cast<StoredDirectory*>(volume_->second_places.arrive_at(layout_->mounted()[index]).get());
-    }
-  }
+  const ExportedMounts mounts = layout_->mounts_for_export();
+  const std::shared_ptr<StoredDirectory> top = layout_->find_working_folder();
   volume_->second_places.ways = 0;
-  export_folders(*layout_->find_working_folder(), volume_->has_image(), volumes, sink);
+  export_folders(*top, volume_->has_image() && top->mount() == Mount::kDisk, mounts, sink);
   core_dumps_->export_to(sink);
 }
 

@@ -15,7 +15,6 @@
 #include "guest/kernel/files/export.h"
 #include "guest/vm/init/init.h"
 #include "guest/vm/linux/board/wire.h"
-#include "scenario/guest_paths.h"
 
 namespace simclock::vm {
 namespace {
@@ -24,11 +23,11 @@ namespace fs = std::filesystem;
 using Kind = InitNotice::Kind;
 
 // Holes are skipped.
-void export_file(uint32_t depth, const std::string& name, const struct stat& status) {
+void export_file(uint32_t depth, const std::string& name, const std::string& shown, const struct stat& status) {
   const FileDescriptor file = FileDescriptor::open(name, O_RDONLY);
   // This reads all of it, so a file that cannot be read is never begun.
   const ContentId id = content_id_of(file, status.st_size);
-  notify({Kind::kFileBegin, depth, status.st_mode}, as_view(name));
+  notify({Kind::kFileBegin, depth, status.st_mode}, as_view(shown));
   notify({Kind::kFileId}, bytes_of(id));
   Bytes piece(SIMCLOCK_MAX_PAYLOAD - sizeof(InitNotice));
   for (off_t offset = 0; (offset = lseek(file.get(), offset, SEEK_DATA)) >= 0;) {
@@ -114,8 +113,13 @@ class TreeExport {
     }
   }
 
-  // The overlay lacks it. All that it holds counts as changed.
-  void add_disk(const std::string& source, const std::string& target) {
+  // The overlay lacks what it has, so all of that counts as changed.
+  void add_whole(const std::string& source, const std::string& target) {
+    std::error_code in_the_way;
+    // The guest may have renamed a folder above it.
+    if (fs::is_directory(source, in_the_way)) {
+      fs::create_directories(target, in_the_way);
+    }
     if (mount(source.c_str(), target.c_str(), nullptr, MS_BIND, nullptr) == 0) {
       disks_.push_back(target);
     }
@@ -204,18 +208,19 @@ class TreeExport {
     if (left_out_.contains({status.st_dev, status.st_ino})) {
       return;
     }
+    const std::string shown = level.depth == 0 ? name_beside_volumes(name) : name;
     const size_t path_size = level.prefix_size + name.size();
     if (S_ISREG(status.st_mode)) {
-      export_file(level.depth, name, status);
+      export_file(level.depth, name, shown, status);
     } else if (S_ISLNK(status.st_mode)) {
-      export_name(level.depth, name, status.st_mode, fs::read_symlink(name));
+      export_name(level.depth, shown, status.st_mode, fs::read_symlink(name));
     } else if (!S_ISDIR(status.st_mode)) {
       return;
     } else if (levels_.size() > kernel::kMostExportedLevels || path_size > kernel::kLongestExportedPath) {
       later_.push_back({unused_name(), status.st_mode, FileDescriptor::open(name, O_PATH)});
       export_name(level.depth, name, S_IFLNK | ACCESSPERMS, later_.back().name);
     } else {
-      export_name(level.depth, name, status.st_mode);
+      export_name(level.depth, shown, status.st_mode);
       FileDescriptor changes = level.is_in_upper_layer ? open_folder(changes_, name) : FileDescriptor();
       const bool has_only_changes =
           level.only_changes && (changes ? !was_moved(changes) : !level.is_in_upper_layer || errno == ENOENT);
@@ -233,6 +238,18 @@ class TreeExport {
       }
       levels_.push_back(std::move(below));
     }
+  }
+
+  // A volume keeps its name, whatever the working folder has.
+  std::string name_beside_volumes(const std::string& name) {
+    const auto is_volumes = [&](const std::string& each) { return std::ranges::count(later_, each, &Moved::name) > 0; };
+    std::string free = name;
+    for (size_t number = 2;
+         is_volumes(free) || (free != name && faccessat(top_.get(), free.c_str(), F_OK, AT_SYMLINK_NOFOLLOW) == 0);
+         ++number) {
+      free = name + "~" + std::to_string(number);
+    }
+    return free;
   }
 
   std::string unused_name() {
@@ -269,34 +286,41 @@ std::set<ino_t> changed_linked_files() {
 }
 
 void export_files(const FileDescriptor& staging, const scenario::Guest& guest) {
-  const bool has_image = !guest.image.empty();
-  const std::string root = has_image ? kTree : kRoot;
+  using Saving = scenario::Area::Saving;
   check_call(fchdir(staging.get()), "leave the programs' root");
+  const scenario::Layout layout(guest);
+  // It goes by its path, through any links that the guest has put there.
+  std::error_code missing;
+  const std::string path = scenario::first_place_of(guest, fs::canonical(guest.working_folder, missing));
+  const bool has_working_folder = fs::is_directory(path, missing);
+  // Otherwise it lies in the overlay, or on a further disk that is about to be mounted on that.
+  const bool is_only_in_root = has_working_folder && (guest.image.empty() || is_in_memory(path));
   TreeExport tree;
-  for (const scenario::GuestMount& mount : guest.mounts) {
+  for (const scenario::Area& area : layout.areas()) {
+    if (!area.mount) {
+      continue;
+    }
+    const scenario::GuestMount& mount = guest.mounts[*area.mount];
+    const bool is_second_place = area.kind == scenario::GuestMount::Kind::kSecondPlace;
+    if (is_second_place ? area.saving == Saving::kWhole : area.is_on_further_disk()) {
+      tree.add_whole(staged_path_of(guest, area.path), kTree + area.path);
+    } else if (is_second_place) {
+      umount2((kRoot + area.path).c_str(), MNT_DETACH);  // It is the very folder that its first place must export.
+    }
+    if (area.saving == Saving::kLeftOut) {
+      tree.leave_out(kTree + area.path);
+      tree.leave_out(kRoot + area.path);
+    }
     if (!mount.volume.empty()) {
-      tree.add_volume(mount.volume, staged_path_of(guest, mount.path));
-    }
-    if (mount.disk != 0 && has_image && mount.volume.empty()) {
-      tree.add_disk(staged_path_of(guest, mount.path), root + mount.path);
-    }
-    if (!mount.volume.empty() || mount.in_memory()) {
-      tree.leave_out(root + mount.path);
-    }
-    // A second place is the very folder that its first place must still export.
-    const bool is_kept_elsewhere = !mount.volume.empty() && mount.kind != scenario::GuestMount::Kind::kSecondPlace;
-    if (is_in_memory(guest.working_folder) || is_kept_elsewhere || mount.in_memory()) {
-      tree.leave_out(kRoot + mount.path);
+      // Only in the overlay does it have the further disks that lie inside it.
+      const std::string staged = staged_path_of(guest, area.path);
+      tree.add_volume(mount.volume, fs::equivalent(kTree + area.path, staged, missing) ? kTree + area.path : staged);
     }
   }
-  // It goes by its path, through any links that the guest has put there.
-  if (std::error_code missing; fs::is_directory(guest.working_folder, missing)) {
-    const std::string path = scenario::first_place_of(guest, fs::canonical(guest.working_folder));
-    if (is_in_memory(guest.working_folder) || scenario::disk_mounted_over(guest, path) != nullptr) {
-      tree.add_working_folder(kRoot, path, false);
-    } else if (fs::is_directory(root + path)) {
-      tree.add_working_folder(root, path, has_image);
-    }
+  if (is_only_in_root) {
+    tree.add_working_folder(kRoot, path, false);
+  } else if (has_working_folder && fs::is_directory(kTree + path, missing)) {
+    tree.add_working_folder(kTree, path, scenario::disk_holding(guest, path) == 0);
   }
   tree.finish();
   notify({Kind::kFilesDone});

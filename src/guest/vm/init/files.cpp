@@ -15,7 +15,6 @@
 #include "base/file_descriptor.h"
 #include "guest/kernel/files/standard_files.h"
 #include "guest/vm/init/init.h"
-#include "scenario/guest_paths.h"
 
 namespace simclock::vm {
 namespace {
@@ -24,7 +23,6 @@ namespace fs = std::filesystem;
 
 constexpr const char* kDisk = "/dev/sda";
 constexpr const char* kOwnFolders = "disk/own";
-constexpr uintmax_t kNearlyFullBytes = 1 << 20;
 
 void mount_on(const fs::path& target, const char* type, const char* source, const std::string& options = "",
               unsigned long flags = 0) {
@@ -48,10 +46,13 @@ void mount_disk(const std::string& target = "disk", const std::string& device = 
 
 std::string mount_of_disk(size_t number) { return fmt::format("disks/{}", number); }
 
-// The guest sees a folder of it, and so neither lost+found nor any way to unmount it.
-std::string top_of_disk(size_t number) { return mount_of_disk(number) + "/top"; }
+// Each area of a further disk is a folder of its own there, which no rename of the guest's can reach. So the guest sees
+// neither lost+found nor any way to unmount the disk.
+std::string storage_of(const scenario::Guest& guest, const scenario::GuestMount& mount) {
+  return fmt::format("{}/{}", mount_of_disk(scenario::disk_holding(guest, mount.path)), &mount - guest.mounts.data());
+}
 
-void set_up_further_disks(const BootPlan& plan) {
+void set_up_further_disks(const BootPlan& plan, const scenario::Layout& layout) {
   constexpr gid_t kDiskGroup = 6;
   const scenario::Guest& guest = plan.guest;
   for (size_t number = 1; number < guest.disk_count(); ++number) {
@@ -65,11 +66,10 @@ void set_up_further_disks(const BootPlan& plan) {
       mount_disk(mount_of_disk(number), device);
     }
   }
-  for (const scenario::GuestMount& each : guest.mounts) {
-    if (const std::string top = top_of_disk(each.disk); each.disk != 0 && fs::create_directory(top)) {
-      check_call(chown(top.c_str(), guest.user.uid, guest.user.gid), "chown " + each.path);
-      check_call(chmod(top.c_str(), each.permissions), "chmod " + each.path);
-      sync();
+  for (const scenario::Area& area : layout.areas()) {
+    if (area.is_on_further_disk() && plan.is_disk_blank(area.disk.value_or(0)) &&
+        area.kind != scenario::GuestMount::Kind::kSecondPlace) {
+      copy_first_contents(layout, area.path, staged_path_of(guest, area.path));
     }
   }
 }
@@ -105,13 +105,16 @@ void mount_overlay(bool is_of_image) {
   hold_back(usual);
 }
 
-// A folder that starts empty, whatever the host has there.
-void mount_own(BootPurpose purpose, const std::string& path, mode_t mode, const scenario::User& owner) {
+// A folder that is plain ext4, unless one of the guest's mounts covers it.
+void mount_own(const BootPlan& plan, const scenario::Layout& layout, const std::string& path) {
+  if (layout.area_at(path).mount) {
+    return;
+  }
   const fs::path on_disk = kOwnFolders + path;
-  // Empty results must not stand in for files that are lost.
-  if (purpose != BootPurpose::kExport && fs::create_directories(on_disk)) {
-    check_call(chmod(on_disk.c_str(), mode), "chmod " + path);
-    check_call(chown(on_disk.c_str(), owner.uid, owner.gid), "chown " + path);
+  // Only then, since empty results must not stand in for files that are lost.
+  if (plan.is_disk_blank()) {
+    fs::create_directories(on_disk.parent_path());
+    copy_first_contents(layout, path, on_disk);
   }
   mount_on("root" + path, nullptr, on_disk.c_str(), "", MS_BIND);
 }
@@ -153,7 +156,7 @@ void mount_one_of_scenario(const scenario::GuestMount& which, const scenario::Gu
     // The guest may have renamed a folder above it before this boot.
     const bool is_file = fs::is_regular_file(source);
     if (fs::create_directories(is_file ? source.parent_path() : source) &&
-        scenario::disk_mounted_over(guest, which.path) != nullptr) {
+        scenario::disk_holding(guest, scenario::first_place_of(guest, which.path)) != 0) {
       check_call(chown(source.c_str(), user.uid, user.gid), "chown " + which.path);
     }
     fs::create_directories(is_file ? target.parent_path() : target);
@@ -171,33 +174,10 @@ void protect_if_read_only(const scenario::GuestMount& which) {
   }
 }
 
-void copy_scenario_files(const scenario::Guest& guest) {
-  for (const scenario::GuestFile& file : guest.files) {
-    const fs::path target = fs::path(guest.working_folder) / file.name;
-    fs::create_directories(target.parent_path());
-    fs::remove_all(target);  // An earlier folder may have had something by this name.
-    std::error_code error;
-    fs::copy(fs::path(scenario::kBundleMount) / file.bundled, target,
-             fs::copy_options::recursive | fs::copy_options::copy_symlinks, error);
-    // The library calls a write that was cut short an input/output error.
-    if (error && fs::space(".").available < kNearlyFullBytes) {
-      throw std::runtime_error("its `files` do not fit in its `disk.size`");
-    }
-    if (error) {
-      throw std::system_error(error, "copy " + file.name);
-    }
-  }
-  for (fs::recursive_directory_iterator entry(guest.working_folder); entry != end(entry); ++entry) {
-    const std::string path = entry->path();
-    const auto is_inside = [&](const scenario::GuestFile& file) {
-      return scenario::is_within(guest.working_folder + "/" + file.name, path);
-    };
-    if (std::ranges::count(guest.mounts, path, &scenario::GuestMount::path) > 0 &&
-        std::ranges::none_of(guest.files, is_inside)) {
-      entry.disable_recursion_pending();
-    } else {
-      check_call(lchown(path.c_str(), guest.user.uid, guest.user.gid), "chown " + path);
-    }
+// In the staging folder, with the programs' root at `root`.
+void seed_if_in_memory(const scenario::Layout& layout, const scenario::Area& area, const std::string& root) {
+  if (!area.disk && !area.seeds.empty() && is_in_memory(root + area.path)) {
+    copy_first_contents(layout, area.path, root + area.path);
   }
 }
 
@@ -217,18 +197,13 @@ bool fits_its_first_place(const fs::path& target, const scenario::GuestMount& se
 }
 
 // As in Docker, a second place shows what is at the first as the container starts, which may be another file by now.
-void bind_second_places_again(const FileDescriptor& staging, const scenario::Guest& guest) {
-  const FileDescriptor here = FileDescriptor::open(".", O_PATH);
-  check_call(fchdir(staging.get()), "leave the programs' root");
+void bind_second_places_again(const scenario::Guest& guest) {
   for (const scenario::GuestMount& each : guest.mounts) {
     if (each.kind == scenario::GuestMount::Kind::kSecondPlace && fits_its_first_place(each.path, each, guest) &&
         umount2(each.path.c_str(), MNT_DETACH) == 0) {
       mount_one_of_scenario(each, guest);
       protect_if_read_only(each);
     }
-  }
-  if (chdir(guest.working_folder.c_str()) != 0) {
-    check_call(fchdir(here.get()), "enter the working folder");
   }
 }
 
@@ -241,8 +216,13 @@ bool is_in_memory(const std::string& path) {
 
 std::string staged_path_of(const scenario::Guest& guest, const std::string& path) {
   const std::string first = scenario::first_place_of(guest, path);
-  const scenario::GuestMount* disk = scenario::disk_mounted_over(guest, first);
-  return disk != nullptr ? top_of_disk(disk->disk) + first.substr(disk->path.size()) : kTree + first;
+  if (scenario::disk_holding(guest, first) == 0) {
+    return kTree + first;
+  }
+  const auto holder = std::find_if(guest.mounts.rbegin(), guest.mounts.rend(), [&](const scenario::GuestMount& mount) {
+    return scenario::is_within(first, mount.path);
+  });
+  return storage_of(guest, *holder) + first.substr(holder->path.size());
 }
 
 std::vector<FileDescriptor> mount_bare_disks(const scenario::Guest& guest) {
@@ -287,18 +267,24 @@ void renew_mounts(const FileDescriptor& staging, const scenario::Guest& guest) {
   mount_on(queues, "mqueue", "queues");
   empty(queues);
   check_call(umount(queues.c_str()), "unmount the message queues");
-  for (const scenario::GuestMount& each : guest.mounts) {
-    if (each.in_memory() && is_in_memory(each.path)) {
-      empty(each.path);
-      // One that is read-only has not changed.
-      std::ignore = chown(each.path.c_str(), guest.user.uid, guest.user.gid);
-      chmod(each.path.c_str(), each.permissions);
+  const FileDescriptor here = FileDescriptor::open(".", O_PATH);
+  check_call(fchdir(staging.get()), "leave the programs' root");
+  const scenario::Layout layout(guest);
+  for (const scenario::Area& area : layout.areas()) {
+    // One that is read-only has not changed.
+    if (area.mount && guest.mounts[*area.mount].read_only) {
+      continue;
     }
+    if (area.mount && !area.disk && is_in_memory(area.path)) {
+      empty(area.path);
+      std::ignore = chown(area.path.c_str(), guest.user.uid, guest.user.gid);
+      chmod(area.path.c_str(), area.permissions);
+    }
+    seed_if_in_memory(layout, area, "");
   }
-  bind_second_places_again(staging, guest);
-  if (is_in_memory(".")) {
-    enter_working_folder(guest);
-    copy_scenario_files(guest);
+  bind_second_places_again(guest);
+  if (chdir(guest.working_folder.c_str()) != 0) {
+    check_call(fchdir(here.get()), "enter the working folder");
   }
 }
 
@@ -329,34 +315,35 @@ FileDescriptor build_root(const BootPlan& plan) {
   }
   mount_disk();
   mount_overlay(has_image);
-  set_up_further_disks(plan);
+  const scenario::Layout layout(guest);
+  set_up_further_disks(plan, layout);
   mount_on(kRoot, nullptr, kTree, "", MS_BIND);
   if (!has_image) {
-    mount_own(plan.purpose, scenario::kWorkingFolder, 0755, guest.user);
-    mount_own(plan.purpose, "/tmp", 01777, scenario::User::root());
-    mount_own(plan.purpose, "/var/tmp", 01777, scenario::User::root());
+    for (const char* own : {scenario::kWorkingFolder, "/tmp", "/var/tmp"}) {
+      mount_own(plan, layout, own);
+    }
     mount_run();
   }
   mount_host(std::string("root") + scenario::kBundleMount, kHostBundleFolder);
   mount_kernel_folders();
-  for (const scenario::GuestMount& each : guest.mounts) {
-    if (plan.purpose != BootPurpose::kExport || each.kind != scenario::GuestMount::Kind::kSecondPlace ||
-        fits_its_first_place(kRoot + each.path, each, guest)) {
-      mount_one_of_scenario(each, guest);
+  const bool is_for_export = plan.purpose == BootPurpose::kExport;
+  for (const scenario::Area& area : layout.areas()) {
+    if (const scenario::GuestMount* each = area.mount ? &guest.mounts[*area.mount] : nullptr;
+        each != nullptr && (!is_for_export || each->kind != scenario::GuestMount::Kind::kSecondPlace ||
+                            fits_its_first_place(kRoot + each->path, *each, guest))) {
+      mount_one_of_scenario(*each, guest);
     }
+    seed_if_in_memory(layout, area, kRoot);
+  }
+  if (std::ranges::count(plan.are_disks_blank, 1) > 0) {
+    sync();
   }
   check_call(chroot(kRoot), "chroot");
   return staging;
 }
 
-void set_up_files(const BootPlan& plan) {
-  const scenario::Guest& guest = plan.guest;
+void set_up_files(const scenario::Guest& guest) {
   enter_working_folder(guest);
-  // An image's lower layer has them.
-  if ((plan.is_disk_blank() && guest.image.empty()) || is_in_memory(".")) {
-    copy_scenario_files(guest);
-    sync();
-  }
   std::ranges::for_each(guest.mounts, protect_if_read_only);
 }
 

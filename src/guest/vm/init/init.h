@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "guest/vm/init/protocol.h"
+#include "scenario/layout.h"
 
 namespace simclock::vm {
 
@@ -22,12 +23,15 @@ inline constexpr const char* kOverlaysWork = "disk/work";
 // Where the staging folder has what lies at that path of the guest's, if that is on any disk.
 std::string staged_path_of(const scenario::Guest& guest, const std::string& path);
 
+// Copies what an area begins with from the lower tree, but for the areas inside it. Call it in the staging folder.
+void copy_first_contents(const scenario::Layout& layout, const std::string& path, const std::string& target);
+
 bool is_in_memory(const std::string& path);
 void format_disk(const char* device);
 // Leaves this process in the root that programs see, and gives the staging folder.
 FileDescriptor build_root(const BootPlan& plan);
 // Then for a boot that runs programs.
-void set_up_files(const BootPlan& plan);
+void set_up_files(const scenario::Guest& guest);
 // For a container that starts again.
 void renew_mounts(const FileDescriptor& staging, const scenario::Guest& guest);
 void renew_etc(const FileDescriptor& staging, const scenario::Guest& guest);

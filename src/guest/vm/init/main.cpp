@@ -36,7 +36,7 @@ void run() {
   }
   const FileDescriptor staging = build_root(plan);
   if (plan.purpose != BootPurpose::kExport) {
-    set_up_files(plan);
+    set_up_files(plan.guest);
     set_up_network(plan.guest);
     notify({InitNotice::Kind::kReady});
     supervise(plan, staging);

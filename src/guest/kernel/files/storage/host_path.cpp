@@ -37,14 +37,16 @@ HostPath HostPath::root_of(GuestId guest, uint32_t version) {
     top.source_ = Source::kImage;
     top.guest_ = guest;
     top.mount_ = version == 0 ? 0 : guest::world().scenario().guests[guest].mounts.size() + version;
+    top.version_ = version;
     top.entry_ = rootfs::Index::kRoot;
   }
   return top;
 }
 
-HostPath HostPath::mounted_from_image(GuestId guest, size_t mount) {
+HostPath HostPath::mounted_from_image(GuestId guest, size_t mount, uint32_t version) {
   HostPath place(Source::kImage, "");
   place.mount_ = mount + 1;
+  place.version_ = version;
   place.guest_ = guest;
   place.entry_ = rootfs::Index::kRoot;
   for (const auto& step :
@@ -61,9 +63,8 @@ bool HostPath::is_installed() const {
 
 const std::string& HostPath::image() const {
   const scenario::Guest& guest = guest::world().scenario().guests[guest_];
-  return mount_ == 0                     ? guest.image
-         : mount_ <= guest.mounts.size() ? guest.mounts[mount_ - 1].image
-                                         : guest.image_in(mount_ - guest.mounts.size());
+  const bool is_named = mount_ > 0 && mount_ <= guest.mounts.size() && !guest.mounts[mount_ - 1].image.empty();
+  return is_named ? guest.mounts[mount_ - 1].image : guest.image_in(version_);
 }
 
 uint64_t HostPath::inode_of(const rootfs::Entry& entry) const {
@@ -79,6 +80,7 @@ HostPath HostPath::operator/(std::string_view name) const {
   path.append(path_).append("/").append(name);
   HostPath below(source_, std::move(path));
   below.mount_ = mount_;
+  below.version_ = version_;
   below.guest_ = guest_;
   if (entry_ != kNoEntry) {
     const rootfs::Index index = image_index_of(image());
@@ -124,7 +126,10 @@ Errno HostPath::refusal(std::string_view doing) const {
     if (path_.empty() || code == EACCES || code == EPERM) {
       host_failed(doing, on_this_host());
     }
-    HostPath(Source::kBundle, path_.substr(0, path_.rfind('/'))).check_as_unpacked();
+    // If the folder is missing too, the look at that has checked the one above.
+    if (const HostPath folder(Source::kBundle, path_.substr(0, path_.rfind('/'))); folder.facts()) {
+      folder.check_as_unpacked();
+    }
   }
   return Errno{code};
 }

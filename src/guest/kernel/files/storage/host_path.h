@@ -33,8 +33,8 @@ class HostPath {
   static HostPath bundle() { return {Source::kBundle, ""}; }
   // Its image, or else the host's tree.
   static HostPath root_of(GuestId guest, uint32_t version = 0);
-  // The source of one of its mounts that has `from_image`.
-  static HostPath mounted_from_image(GuestId guest, size_t mount);
+  // The source of one of its mounts that has `from_image`. Unless that names an image, it is in this version's.
+  static HostPath mounted_from_image(GuestId guest, size_t mount, uint32_t version);
   [[nodiscard]] HostPath operator/(std::string_view name) const;
   // Within an image: the same, but it is not there unless it is a folder.
   [[nodiscard]] HostPath only_if_folder() const;
@@ -97,7 +97,8 @@ class HostPath {
 
   Source source_;
   uint16_t mount_ = 0;  // From 1, if the image is that of one of the guest's mounts. Its later versions follow.
-  GuestId guest_ = 0;   // Whose image it is in, and its number there.
+  uint16_t version_ = 0;
+  GuestId guest_ = 0;  // Whose image it is in, and its number there.
   uint32_t entry_ = kNoEntry;
   std::string path_;  // Empty, or starts with a slash.
 };

@@ -4,6 +4,7 @@
 
 #include "guest/kernel/core/scheduler.h"
 #include "guest/kernel/core/thread.h"
+#include "scenario/guest_paths.h"
 
 namespace simclock::kernel {
 namespace {
@@ -37,11 +38,12 @@ std::vector<Line> lines_for(const scenario::Guest& guest, bool has_quota) {
   }
   for (size_t index = 0; index < guest.mounts.size(); ++index) {
     const scenario::GuestMount& mount = guest.mounts[index];
-    Line line{facts_of(mount.in_memory() ? mount_of_scenario(index) : mount_of_disk(mount.disk)), escaped(mount.path),
+    const uint8_t disk = mount.in_memory() ? 0 : scenario::disk_holding(guest, mount.path);
+    Line line{facts_of(mount.in_memory() ? mount_of_scenario(index) : mount_of_disk(disk)), escaped(mount.path),
               mount.read_only ? "ro" : "rw"};
     line.access += mount.forbids_code ? ",noexec" : "";
-    if (mount.disk > 0) {
-      line.source = "/dev/" + guest.disks[mount.disk - 1].device;
+    if (disk > 0) {
+      line.source = "/dev/" + guest.disks[disk - 1].device;
     }
     const auto replaced = std::ranges::find(lines, line.path, &Line::path);
     (replaced != lines.end() ? *replaced : lines.emplace_back()) = line;

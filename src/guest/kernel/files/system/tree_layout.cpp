@@ -5,6 +5,7 @@
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/files/standard_files.h"
 #include "guest/kernel/files/storage/host_io.h"
+#include "guest/kernel/files/storage/sent_files.h"
 #include "guest/kernel/files/system/block_device.h"
 #include "guest/kernel/files/system/devices.h"
 #include "guest/kernel/files/system/etc.h"
@@ -91,8 +92,9 @@ std::shared_ptr<T> put_folder_at(Volume& volume, std::string_view path, FolderSp
 }
 
 // The one that is there, or else a new one.
-std::shared_ptr<StoredDirectory> folder_at(Volume& volume, std::string_view path, FolderSpec spec) {
-  const std::shared_ptr<StoredDirectory> parent = make_way(volume.root(), path);
+std::shared_ptr<StoredDirectory> folder_at(const std::shared_ptr<StoredDirectory>& top, std::string_view path,
+                                           FolderSpec spec) {
+  const std::shared_ptr<StoredDirectory> parent = make_way(top, path);
   const std::string name = std::string(path) + "/";
   path = name;
   return make_way(parent, path, spec);
@@ -132,38 +134,46 @@ std::shared_ptr<Node> load_bundled(const Directory& folder, std::string_view nam
   return *node;
 }
 
-void put_bundled_file(const std::shared_ptr<StoredDirectory>& working_folder, const scenario::GuestFile& file) {
-  std::string_view name = file.name;
-  const auto parent =
-      make_way(name.starts_with('/') ? working_folder->volume().root() : working_folder, name, {.is_users = true});
-  parent->set_entry(name, load_bundled(*parent, name, file.bundled));
+void put_seeds(const scenario::Area& area, const std::shared_ptr<StoredDirectory>& top) {
+  for (const scenario::Seed& seed : single_seeds_of(area)) {
+    std::string_view name = std::string_view(seed.path).substr(area.path.size());
+    if (seed.kind == scenario::Seed::Kind::kWorkingFolder) {
+      folder_at(top, name, {.is_users = true});
+    } else {
+      const auto parent = make_way(top, name, {.is_users = true});
+      parent->set_entry(name, load_bundled(*parent, name, seed.bundled));
+    }
+  }
 }
 
-// It may go into a folder in memory, and is on the disk all the same. So it takes after the root.
-std::shared_ptr<Node> node_to_mount(Volume& volume, size_t index) {
-  const scenario::GuestMount& mount = volume.kernel().spec().mounts[index];
-  StoredDirectory& root = *volume.root();
+// `parent` is the folder that it goes into, if there is any.
+std::shared_ptr<Node> node_to_mount(Volume& volume, const scenario::Area& area, size_t index, scenario::Version version,
+                                    const std::shared_ptr<StoredDirectory>& parent) {
   using Kind = scenario::GuestMount::Kind;
-  if (mount.kind == Kind::kBundled) {
-    return load_bundled(root, mount.path, mount.source);
+  if (area.kind == Kind::kWhatIsThere && parent) {
+    return folder_at(parent, area.path.substr(area.path.rfind('/')), {.is_users = area.is_users});
   }
-  if (mount.kind == Kind::kOfImage) {
-    const auto folder = load_host_node(root, mount.path, HostPath::mounted_from_image(volume.kernel().id(), index));
-    return folder ? *folder : std::make_shared<StoredDirectory>(folder_info(root, mount.path, {}));
+  // It need not be on the file system of its folder, so it takes after a root of its own.
+  const StoredDirectory root(
+      {volume, area.disk ? mount_of_disk(*area.disk) : mount_of_scenario(index), volume.root()->inode(), {}});
+  const std::string& source = volume.kernel().spec().mounts[index].source;
+  if (area.kind == Kind::kBundled) {
+    return load_bundled(root, area.path, source);
   }
-  if (mount.kind != Kind::kWhatIsThere) {
-    NodeInfo info = folder_info(
-        root, mount.path,
-        {mount.in_memory() ? mount_of_scenario(index) : mount_of_disk(mount.disk), mount.permissions, true});
-    if (mount.kind != Kind::kText) {
-      return std::make_shared<StoredDirectory>(info);
-    }
-    info.attributes.mode = S_IFREG | mount.permissions;
-    return std::make_shared<RegularFile>(info, as_view(mount.source));
+  if (area.kind == Kind::kOfImage || area.kind == Kind::kWhatIsThere) {
+    const auto folder =
+        area.kind == Kind::kOfImage
+            ? load_host_node(root, area.path,
+                             HostPath::mounted_from_image(volume.kernel().id(), index, version).only_if_folder())
+            : Errno{ENOENT};
+    return folder ? *folder : std::make_shared<StoredDirectory>(folder_info(root, area.path, {root.mount()}));
   }
-  const auto there = folder_at(volume, mount.path, {.is_users = !volume.has_image()});
-  return there->is_on_disk() ? there
-                             : std::make_shared<StoredDirectory>(folder_info(root, mount.path, {.is_users = true}));
+  NodeInfo info = folder_info(root, area.path, {root.mount(), area.permissions, true});
+  if (area.kind != Kind::kText) {
+    return std::make_shared<StoredDirectory>(info);
+  }
+  info.attributes.mode = S_IFREG | area.permissions;
+  return std::make_shared<RegularFile>(info, as_view(source));
 }
 
 void put_etc(Volume& volume) {
@@ -195,14 +205,15 @@ void TreeLayout::put_own_folders(Volume& volume) {
   }
 }
 
-void TreeLayout::change_image(const HostPath& image) {
+void TreeLayout::change_image(scenario::Version version) {
+  version_ = version;
   std::set<const Node*> staying;
   for (size_t index = 0; index < mounted_.size(); ++index) {
     if (!volume_.kernel().spec().mounts[index].follows_image()) {
       staying.insert(mounted_[index].get());
     }
   }
-  swap_image(*volume_.root(), image, staying);
+  swap_image(*volume_.root(), HostPath::root_of(volume_.kernel().id(), version), staying);
   join_second_places();
   if (!volume_.root()->entry("tmp")) {
     put_folder_at(volume_, "/tmp", {.permissions = kSharedFolder});
@@ -222,8 +233,13 @@ void TreeLayout::empty_disk(size_t number) {
   if (number == 0) {
     volume_.clear_root();
     put_own_folders(volume_);
-    are_files_on_disk_ = false;
+    is_root_blank_ = true;
   } else {
+    for (const auto& [inode, node] : volume_.nodes_with_links()) {
+      if (node && node->mount() == mount_of_disk(number)) {
+        volume_.node_with_links(inode) = nullptr;
+      }
+    }
     raw_devices_[number - 1] = nullptr;
   }
   renew_memory_mounts();
@@ -258,11 +274,8 @@ void TreeLayout::renew_memory_mounts() {
   if (!volume_.has_image()) {
     memory_mounts_.push_back(put_folder_at<RunDirectory>(volume_, "/run", {Mount::kRun}));
   }
-  put_mounts();
+  put_areas();
   join_second_places();
-  if (!are_files_on_disk_) {
-    put_working_folder();
-  }
 }
 
 std::shared_ptr<StoredDirectory> TreeLayout::find_working_folder() const {
@@ -296,54 +309,81 @@ void TreeLayout::put_raw_devices(StoredDirectory& folder) {
   }
 }
 
-void TreeLayout::put_mounts() {
-  const std::vector<scenario::GuestMount>& mounts = volume_.kernel().spec().mounts;
-  mounted_.resize(mounts.size());
-  covered_.resize(mounts.size());
-  for (size_t index = 0; index < mounts.size(); ++index) {
-    std::shared_ptr<Node>& node = mounted_[index];
-    const bool is_first_boot = !node;
-    if (is_first_boot || mounts[index].in_memory()) {
-      node = node_to_mount(volume_, index);
-      node->make_mount_point(mounts[index].read_only);
-    }
-    if (std::string_view name = mounts[index].path; name != "/") {
-      const std::filesystem::path path = name;
-      if (const auto parent =
-              is_first_boot ? make_way(volume_.root(), name) : reach_folder(volume_, path.parent_path(), false)) {
-        const auto there = is_first_boot ? Errno{ENOENT} : parent->entry(path.filename().native());
-        covered_[index] = there ? *there : nullptr;
-        parent->set_entry(path.filename().native(), node);
-      }
-    }
-    if (mounts[index].in_memory()) {
-      memory_mounts_.push_back(node->shared_as<StoredDirectory>());
+void TreeLayout::put_areas() {
+  const scenario::Guest& guest = volume_.kernel().spec();
+  mounted_.resize(guest.mounts.size());
+  covered_.resize(guest.mounts.size());
+  const scenario::Layout layout(guest);
+  for (const scenario::Area& area : layout.areas()) {
+    const std::shared_ptr<Node> fresh = area.mount                     ? put_mount(area, *area.mount)
+                                        : is_root_blank_ || !area.disk ? folder_at(volume_.root(), area.path, {})
+                                                                       : nullptr;
+    if (const auto top = std::dynamic_pointer_cast<StoredDirectory>(fresh)) {
+      put_seeds(area, top);
     }
   }
+  is_root_blank_ = false;
+}
+
+std::shared_ptr<Node> TreeLayout::put_mount(const scenario::Area& area, size_t index) {
+  const std::filesystem::path path = area.path;
+  std::string_view rest = area.path;
+  const auto parent =
+      is_root_blank_ ? make_way(volume_.root(), rest) : reach_folder(volume_, path.parent_path(), false);
+  std::shared_ptr<Node>& node = mounted_[index];
+  const bool begins = !node || !area.disk;
+  if (begins) {
+    node = node_to_mount(volume_, area, index, version_, parent);
+    node->make_mount_point(volume_.kernel().spec().mounts[index].read_only);
+  }
+  if (parent && area.path != "/") {
+    const auto there = is_root_blank_ ? Errno{ENOENT} : parent->entry(path.filename().native());
+    covered_[index] = there && *there != node ? *there : nullptr;
+    parent->set_entry(path.filename().native(), node);
+  }
+  if (!area.disk) {
+    memory_mounts_.push_back(node->shared_as<StoredDirectory>());
+  }
+  return begins ? node : nullptr;
 }
 
 void TreeLayout::join_second_places() {
   const std::vector<scenario::GuestMount>& mounts = volume_.kernel().spec().mounts;
-  for (size_t index = 0; index < mounts.size(); ++index) {
+  for (size_t index = 0, places = 0; index < mounts.size(); ++index) {
     if (mounts[index].kind != scenario::GuestMount::Kind::kSecondPlace) {
       continue;
     }
+    const size_t number = places++;
     const auto found = find_stored_node({volume_.root(), volume_.root()}, mounts[index].source);
     if (found && !mounts[index].volume.empty() && !found->is_folder()) {
       volume_.kernel().warn("the guest has put something that is not a folder at " + mounts[index].source);
     } else if (const std::shared_ptr<Node> node = found ? found : reach_folder(volume_, mounts[index].source, true)) {
       mounted_[index]->restore_attributes({.mode = node->attributes().mode, .changed = host_file_time()});
-      volume_.second_places.join(*mounted_[index], node);
+      volume_.second_places.join(number, mounted_[index], node);
     }
   }
 }
 
-void TreeLayout::put_working_folder() {
-  const auto folder = folder_at(volume_, volume_.kernel().spec().working_folder, {.is_users = true});
-  are_files_on_disk_ = folder->is_on_disk();
-  for (const scenario::GuestFile& file : volume_.kernel().spec().files) {
-    put_bundled_file(folder, file);
+ExportedMounts TreeLayout::mounts_for_export() const {
+  using Saving = scenario::Area::Saving;
+  const scenario::Guest& guest = volume_.kernel().spec();
+  const scenario::Layout layout(guest);
+  ExportedMounts exported;
+  for (const scenario::Area& area : layout.areas()) {
+    if (!area.mount) {
+      continue;
+    }
+    const std::shared_ptr<Node>& top = mounted_[*area.mount];
+    Node* const shown = volume_.second_places.arrive_at(top).get();
+    if (const std::string& name = guest.mounts[*area.mount].volume; !name.empty()) {
+      exported.volumes[name] = static_cast<StoredDirectory*>(shown);
+    }
+    if (area.saving != Saving::kLikeItsSurroundings) {
+      exported.in_place_of[top.get()] = area.saving == Saving::kWhole ? shown : nullptr;
+    }
   }
+  volume_.second_places.ways = 0;
+  return exported;
 }
 
 }  // namespace simclock::kernel

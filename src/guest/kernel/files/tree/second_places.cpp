@@ -11,21 +11,19 @@ namespace simclock::kernel {
 
 static_assert(scenario::kMaxSecondPlaces <= std::numeric_limits<SecondPlaces::Ways>::digits);
 
-void SecondPlaces::join(const Node& stand_in, std::shared_ptr<Node> node) {
+void SecondPlaces::join(size_t number, std::shared_ptr<const Node> stand_in, std::shared_ptr<Node> node) {
   // As on Linux, the mount keeps a file whose name is removed.
   node->count_open_file(1);
-  const auto known = std::ranges::find(joined_, &stand_in, [](const auto& each) { return each.first; });
-  if (known == joined_.end()) {
-    joined_.emplace_back(&stand_in, std::move(node));
-  } else {
-    std::exchange(known->second, std::move(node))->count_open_file(-1);
+  joined_.resize(std::max(joined_.size(), number + 1));
+  if (const auto before = std::exchange(joined_[number], {std::move(stand_in), std::move(node)}).second) {
+    before->count_open_file(-1);
   }
 }
 
 std::shared_ptr<Node> SecondPlaces::arrive_at(std::shared_ptr<Node> found) {
   Ways taken = 0;
   for (size_t index = 0; index < joined_.size() && taken == 0; ++index) {
-    if (joined_[index].first == found.get()) {
+    if (joined_[index].first == found) {
       found = joined_[index].second;
       taken = Ways{1} << index;
     }

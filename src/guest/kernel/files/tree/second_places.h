@@ -17,15 +17,15 @@ class SecondPlaces {
   using Ways = uint64_t;
   Ways ways = 0;
 
-  // For the first time, or in place of what the stand-in led to before.
-  void join(const Node& stand_in, std::shared_ptr<Node> node);
+  // They are numbered from 0. This takes the place of what had that number before.
+  void join(size_t number, std::shared_ptr<const Node> stand_in, std::shared_ptr<Node> node);
   // For what a walk finds in a folder.
   std::shared_ptr<Node> arrive_at(std::shared_ptr<Node> found);
   // Its stand-in if it was reached by one, or else the node itself.
   [[nodiscard]] const Node& as_reached(const Node& node) const;
 
  private:
-  std::vector<std::pair<const Node*, std::shared_ptr<Node>>> joined_;
+  std::vector<std::pair<std::shared_ptr<const Node>, std::shared_ptr<Node>>> joined_;
 };
 
 }  // namespace simclock::kernel
