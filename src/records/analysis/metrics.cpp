@@ -153,15 +153,21 @@ class Gauge {
     return values_.emplace_back(number);
   }
 
+  using Match = std::array<re2::StringPiece, 2>;  // The whole, and its group.
+
+  // Goes on to the line's next match, if there is one.
+  bool match_later(re2::StringPiece line, Match& match) const {
+    const size_t from = match[0].end() - line.begin() + (match[0].empty() ? 1 : 0);
+    return from <= line.size() && pattern_->Match(line, from, line.size(), RE2::UNANCHORED, match.data(), match.size());
+  }
+
   // Two commands may print their answers with no newline between, and a progress line has only carriage returns.
   void take_later_numbers(Basis::Writer writer, const std::string& name, re2::StringPiece line,
                           re2::StringPiece first) {
     if (metric_->reduction == Metric::Reduction::kLast) {
       later_numbers_.clear();
     }
-    for (std::array<re2::StringPiece, 2> match{first, first};
-         !match[1].empty() && pattern_->Match(line, match[0].end() - line.begin(), line.size(), RE2::UNANCHORED,
-                                              match.data(), match.size());) {
+    for (Match match{first.data() != nullptr ? first : line.substr(0, 0), first}; match_later(line, match);) {
       if (const long double number = number_in(match[1]); !std::isnan(number)) {
         later_numbers_.push_back(number);
         widen_range({number, writer.first});

@@ -89,6 +89,13 @@ def test_a_later_number_in_a_line_is_held_to_the_bounds(simclock, reduce, line):
     assert found(3) == found(7, "^n=([0-9]+)") == "passed: bad is 0"
 
 
+@pytest.mark.parametrize("match", ["n=([0-9]*)", "n=([0-9]+)?", "([0-9]*)"])
+def test_an_empty_match_does_not_hide_those_after_it(simclock, match):
+    for figure, outcome in (7, "failed"), (3, "passed"):
+        guests = {"c": shell(f"echo {'0' if match[0] == '(' else 'n=0'} n= n={figure}")}
+        assert finding(simclock, figures(guests, match=match, reduce="sum")).startswith(outcome)
+
+
 @pytest.mark.parametrize("reduce, later", [("last", "7"), ("max", "1,250")])
 def test_no_other_line_hides_a_later_match(simclock, reduce, later):
     guests = {"a": shell(f"echo n=0 n={later}"), "b": shell("sleep 1; echo n=0")}
