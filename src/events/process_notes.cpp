@@ -10,8 +10,9 @@
 namespace simclock::events {
 namespace {
 
-constexpr std::array<std::string_view, 9> kStages{
-    "finished:", "stopped:", "cut:", "failed:", "signalled:", "detaches:", "begun:", "struck:", "beside:"};
+constexpr std::array<std::string_view, 14> kStages{
+    "finished:", "stopped:", "cut:",  "failed:", "signalled:", "detaches:", "begun:",
+    "struck:",   "beside:",  "died:", "bereft:", "listens:",   "unready:",  "readied:"};
 constexpr std::array<std::string_view, 2> kStreams{"stdout:", "stderr:"};
 constexpr std::string_view kEarlier = " earlier";
 constexpr std::string_view kUndone = "undone:";

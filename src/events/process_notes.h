@@ -21,7 +21,7 @@ std::string name_of(const scenario::Process& spec);
 
 inline constexpr uint32_t kUnknownProcess = UINT32_MAX;
 
-// That one has begun, or how it has ended.
+// That one has begun, how far it has come, or how it has ended.
 struct StageNote {
   enum class Stage : uint8_t {
     kFinished,  // By itself and as its `expect` says, or with 0 if that allows anything. All that it started has ended.
@@ -31,8 +31,13 @@ struct StageNote {
     kSignalled,  // As kFinished, but after an event's signal, which may have told it to leave.
     kLingers,    // As kFinished, but something that it started lives. Another note follows when that ends.
     kBegun,
-    kStruck,      // As kSignalled, but the signal came from another of the scenario's processes.
-    kBesideExec,  // As kFinished, but in a VM, where an `exec` may have signalled it unseen.
+    kStruck,       // As kSignalled, but the signal came from another of the scenario's processes.
+    kBesideExec,   // As kFinished, but an `exec` may have signalled it unseen. Only VMs up to 0.16.0 noted it.
+    kDied,         // Of itself, and before any `stop`. Another note follows once its disk has let it go.
+    kChildKilled,  // See Services::on_child_killed.
+    kListens,      // For the first time in this life.
+    kUnready,      // It has begun, and its guest has yet to meet its `ready`.
+    kReady,
   };
   uint32_t process = 0;
   Stage stage = Stage::kFinished;
@@ -41,10 +46,10 @@ struct StageNote {
   static std::optional<StageNote> parse(std::string_view note);
 };
 
-// That a power loss has undone changes to files that a process had made, or that its disk was emptied.
+// That the guest's files may lack changes that a process had made, and that no program has replaced.
 struct UndoneNote {
   uint32_t process = 0;
-  // Of the first. It is unknown in a power loss of a VM, where there may have been none.
+  // Of the first. Up to 0.16.0 it was unknown in a power loss of a VM, where there may have been none.
   std::optional<Instant> made_at;
 
   [[nodiscard]] std::string text() const;

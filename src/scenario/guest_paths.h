@@ -74,6 +74,15 @@ inline bool is_hidden_by_mount(const Guest& guest, const std::string& sent, cons
   });
 }
 
+// Whether its working folder is in memory. A volume never is.
+inline bool has_results_in_memory(const Guest& guest) {
+  const std::string folder = first_place_of(guest, guest.working_folder);
+  return is_within(folder, "/dev") || is_within(folder, "/run") ||
+         std::ranges::any_of(guest.mounts, [&](const GuestMount& mount) {
+           return mount.in_memory() && is_within(folder, mount.path);
+         });
+}
+
 // Where in the bundle a guest's absolute path leads, if it lies among what the guest is given. It may not exist.
 inline std::optional<std::filesystem::path> bundled_at(const Guest& guest, const std::filesystem::path& path) {
   std::optional<std::filesystem::path> found;

@@ -3,6 +3,10 @@
 namespace simclock::scenario {
 namespace {
 
+bool is_program(const Process& process) {
+  return process.role == Process::Role::kRun || process.role == Process::Role::kExec;
+}
+
 bool runs_only_any(const Guest& guest) {
   return std::ranges::all_of(guest.processes, [](const Process& each) {
     return each.role != Process::Role::kRun || each.expect.kind == Expectation::Kind::kAny;
@@ -10,7 +14,7 @@ bool runs_only_any(const Guest& guest) {
 }
 
 bool reports(const Process& process, const Guest& guest, bool is_named) {
-  if (process.role != Process::Role::kRun && process.role != Process::Role::kExec) {
+  if (!is_program(process)) {
     return false;
   }
   if (!process.done.empty()) {
@@ -50,7 +54,7 @@ Cast cast_of(const Check& check, const std::vector<Metric>& metrics, const std::
       if (is_rested_on[id] && reports(process, guests[id], !named.empty())) {
         cast.reporters.push_back({id, place});
       }
-      if (process.role == Process::Role::kRun && process.expect.kind == Expectation::Kind::kRunning) {
+      if (is_program(process) && process.expect.kind == Expectation::Kind::kRunning) {
         cast.servers.push_back({id, place});
       }
     }

@@ -17,7 +17,7 @@ struct ProcessId {
 
 struct Cast {
   std::vector<ProcessId> reporters;  // Each must be heard.
-  std::vector<ProcessId> servers;    // Of every guest. Each must have started, and must not be left failed.
+  std::vector<ProcessId> servers;    // Of every guest. Each must have come up, and must not be left failed.
 };
 
 Cast cast_of(const Check& check, const std::vector<Metric>& metrics, const std::vector<Guest>& guests);

@@ -33,24 +33,10 @@ class Hearing::StageReader final : public records::RecordVisitor {
  private:
   void note(GuestId guest, Instant at, std::string_view text) override {
     if (const auto undone = events::UndoneNote::parse(text); undone && careers_.contains({guest, undone->process})) {
-      std::optional<Instant>& first = careers_[{guest, undone->process}].undone;
-      first = std::min(first.value_or(kNever), undone->made_at.value_or(kNever));
+      careers_[{guest, undone->process}].note_undone(undone->made_at);
     }
-    const auto note = events::StageNote::parse(text);
-    if (!note) {
-      return;
-    }
-    Career& career = careers_[{guest, note->process}];
-    if (note->stage == Stage::kBegun) {
-      ++career.lives;
-      career.last_began = at;
-      career.has_lingered = false;
-      career.undone.reset();
-    }
-    career.has_lingered |= note->stage == Stage::kLingers;
-    // An event that keeps a process from starting again does not change how its last life ended.
-    if (note->stage != Stage::kCut || career.stage == Stage::kBegun || career.stage == Stage::kLingers) {
-      career.stage = note->stage;
+    if (const auto note = events::StageNote::parse(text)) {
+      careers_[{guest, note->process}].note(note->stage, at);
     }
   }
 
@@ -60,6 +46,9 @@ class Hearing::StageReader final : public records::RecordVisitor {
 Hearing::Hearing(const records::SavedRun& run, const scenario::Scenario& scenario) : run_(run), scenario_(scenario) {
   StageReader reader(careers_);
   read_outputs(run, reader);
+  for (auto& [id, career] : careers_) {
+    career.note_end_of_run(run.manifest.limit());
+  }
   read_done_lines();
 }
 
@@ -76,7 +65,7 @@ void Hearing::read_done_lines() {
   records::LogMerger merger(run_, {}, false, [&](const records::LogLines& lines) {
     const auto found = careers_.find({lines.guest, lines.process});
     if (found == careers_.end() || spec_of(found->first).done.empty() || lines.is_of_earlier_life ||
-        (found->second.lives > 1 && lines.at <= found->second.last_began)) {
+        (found->second.lives() > 1 && lines.at <= found->second.last().began)) {
       return;
     }
     // A line counts only once it is whole.
@@ -89,7 +78,7 @@ void Hearing::read_done_lines() {
     const std::string text = valid_utf8(lines.text.substr(0, end));
     records::LogLines{.text = text}.for_each([&](uint64_t, std::string_view line) {
       if (RE2::PartialMatch(events::as_matched(line, pattern), pattern)) {
-        found->second.done_at = std::min(found->second.done_at, lines.at);
+        found->second.note_done_line(lines.at, lines.stream == guest::OutputStream::kStderr);
       }
     });
   });
@@ -101,7 +90,7 @@ const scenario::Process& Hearing::spec_of(ProcessId id) const {
   return scenario_.guests.at(id.guest).processes.at(id.process);
 }
 
-Hearing::Career Hearing::career_of(ProcessId id) const {
+Career Hearing::career_of(ProcessId id) const {
   const auto found = careers_.find(id);
   return found == careers_.end() ? Career{} : found->second;
 }
@@ -125,26 +114,23 @@ bool Hearing::went_to_another(ProcessId id) const {
   });
 }
 
-bool Hearing::is_heard(ProcessId id) const {
-  const Career career = career_of(id);
-  return career.is_done() || (career.lives == 1 && career.stage == Stage::kFinished) || went_to_another(id);
-}
+bool Hearing::is_heard(ProcessId id) const { return career_of(id).has_reported() || went_to_another(id); }
 
 std::string Hearing::describe(ProcessId id) const {
   return fmt::format("{} on {}", events::name_of(spec_of(id)), scenario_.guests[id.guest].name);
 }
 
 const char* Hearing::ending_of(const Career& career) {
-  if (career.lives == 0) {
+  if (career.lives() == 0) {
     return "never started";
   }
-  switch (career.stage) {
+  switch (career.last().stage) {
     case Stage::kBegun:
       return "was still running at the end";
     case Stage::kStopped:
       return "ran until its `stop`";
     case Stage::kCut:
-      return career.has_lingered ? "left a process running, which was then killed" : "was cut short by an event";
+      return career.last().has_lingered ? "left a process running, which was then killed" : "was cut short by an event";
     case Stage::kFailed:
       return "failed";
     case Stage::kSignalled:
@@ -155,7 +141,9 @@ const char* Hearing::ending_of(const Career& career) {
       return "ran beside the command of an `exec`, whose signals a VM does not show";
     case Stage::kLingers:
       return "left a process running";
-    case Stage::kFinished:
+    case Stage::kDied:
+      return "had begun to exit, and was still held by its disk or was cut short";
+    default:
       break;
   }
   return "ran more than once";
@@ -165,29 +153,40 @@ std::string Hearing::explain_reporter(ProcessId id) const {
   const Career career = career_of(id);
   const scenario::Process& spec = spec_of(id);
   const std::string fact = fmt::format("{} {}", describe(id), ending_of(career));
+  if (career.has_lost_a_child() && career.last().stage != Stage::kFailed &&
+      (career.last().stage != Stage::kStruck || !spec.done.empty())) {
+    return fmt::format(
+        "{} had a child that crashed or was killed, so it may have had more to say. If the check does not need it, {}",
+        describe(id), how_to_excuse(spec));
+  }
+  if (career.last().done_on_stderr_at != kNever) {
+    return fact +
+           ", and its `done` line on standard error says nothing of the buffer of its standard output. Have it print "
+           "that line on standard output";
+  }
   if (!spec.done.empty()) {
-    return career.lives == 0 ? fact + ", and so printed no `done` line"
-                             : fact + ", and its last life printed no whole line that matches its `done`";
+    return career.lives() == 0 ? fact + ", and so printed no `done` line"
+                               : fact + ", and its last life printed no whole line that matches its `done`";
   }
   return fmt::format(
       "{}{}. If the check does not need it, {}", fact,
-      career.lives == 0 ? "" : ", so it may have had more to say. If a line ends its report, give it `done: PATTERN`",
+      career.lives() == 0 ? "" : ", so it may have had more to say. If a line ends its report, give it `done: PATTERN`",
       how_to_excuse(spec));
 }
 
 std::optional<std::string> Hearing::find_undone(const scenario::Cast& cast) const {
   for (const ProcessId id : cast.reporters) {
     const Career career = career_of(id);
-    if (!career.undone || *career.undone > career.done_at) {
+    if (!career.undone() || *career.undone() > career.done_at()) {
       continue;
     }
     return fmt::format(
-        *career.undone == kNever
+        *career.undone() == kNever
             ? fmt::runtime(
                   "{} lost power after it had run, and a VM does not show what that undid. If it syncs its "
                   "files before it prints some line, give it `done: PATTERN`. If the check does not need it, {}")
-            : fmt::runtime("{} had changed files, and a `kill` or an emptied disk undid that. Have it sync all that it "
-                           "writes before it exits or prints its `done` line. If the check does not need it, {}"),
+            : fmt::runtime("{} had changed files, and the results may lack that change. Have it sync each write, "
+                           "and keep faults of the disk away from its files. If the check does not need it, {}"),
         describe(id), how_to_excuse(spec_of(id)));
   }
   return std::nullopt;
@@ -195,7 +194,7 @@ std::optional<std::string> Hearing::find_undone(const scenario::Cast& cast) cons
 
 std::optional<std::string> Hearing::find_unheard(const scenario::Cast& cast) const {
   // Releases up to 0.10.0 did not note when a process began.
-  const auto has_begun = [](const auto& each) { return each.second.lives > 0; };
+  const auto has_begun = [](const auto& each) { return each.second.lives() > 0; };
   if (scenario_.checks.front().is_of_earlier_rule && std::ranges::none_of(careers_, has_begun)) {
     return std::nullopt;
   }
@@ -206,19 +205,20 @@ std::optional<std::string> Hearing::find_unheard(const scenario::Cast& cast) con
            (others > 0 ? fmt::format(". Other processes that the check did not hear: {}", others) : "");
   }
   for (const ProcessId id : cast.servers) {
-    const Career career = career_of(id);
-    if (career.lives == 0) {
-      return fmt::format("the server {} never started. If the check does not need it, give it `expect: any`",
-                         describe(id));
-    }
-    if (career.stage != Stage::kBegun && career.stage != Stage::kCut && career.stage != Stage::kStopped) {
-      return fmt::format(
-          "the server {} had ended of itself, and was down at the end. If the check does not need it, give it "
-          "`expect: any`",
-          describe(id));
+    if (const char* fault = what_is_wrong_with_server(career_of(id)); fault != nullptr && !went_to_another(id)) {
+      return fmt::format("the server {} {}. If the check does not need it, give it `expect: any`", describe(id), fault);
     }
   }
   return std::nullopt;
+}
+
+const char* Hearing::what_is_wrong_with_server(const Career& career) {
+  return career.lives() == 0 ? "never started"
+         : career.is_down()  ? "had ended of itself, and was down at the end"
+         : career.may_fail_at_each_start()
+             ? "had ended of itself, and did not run long enough after that to count as back"
+         : career.was_never_ready() ? "never got ready"
+                                    : nullptr;
 }
 
 }  // namespace simclock::verdict

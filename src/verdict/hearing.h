@@ -7,6 +7,7 @@
 #include "events/decisions.h"
 #include "events/process_notes.h"
 #include "scenario/reporters.h"
+#include "verdict/career.h"
 
 namespace simclock::records {
 struct SavedRun;
@@ -15,34 +16,23 @@ struct SavedRun;
 namespace simclock::verdict {
 
 // Which of a run's processes have said all that they had to say. One has if it ran once, by itself, to its expected
-// exit, and all that it started has ended too; or if it printed its `done` line in its last life. Nothing else counts,
-// since sound and failing runs can otherwise have the same records. A check that reads files also needs all that the
-// process wrote until then to have stayed. See journal/decisions/verdict/declared-reporters.md.
+// exit, and all that it started has ended too; or if it printed its `done` line in its last life. No child of it may
+// have crashed until then. Nothing else counts, since sound and failing runs can otherwise have the same records. A
+// check that reads files also needs all that the process wrote until then, in any life, to have stayed. See
+// journal/decisions/verdict/declared-reporters.md.
 class Hearing {
  public:
   Hearing(const records::SavedRun& run, const scenario::Scenario& scenario);
 
   // For people: who was not heard, and the declaration that would help. Nothing if all were.
   [[nodiscard]] std::optional<std::string> find_unheard(const scenario::Cast& cast) const;
-  // The same, of reporters whose files an event may have taken. For a check that reads those.
+  // The same, of reporters whose changes the files lack. For a check that reads those.
   [[nodiscard]] std::optional<std::string> find_undone(const scenario::Cast& cast) const;
   [[nodiscard]] bool is_heard(scenario::ProcessId id) const;
 
  private:
   using Stage = events::StageNote::Stage;
   class StageReader;
-
-  struct Career {
-    uint32_t lives = 0;
-    Instant last_began{};
-    Stage stage = Stage::kCut;  // Of its last life.
-    bool has_lingered = false;  // Its last life left something running, if only for a while.
-    Instant done_at = kNever;   // By the first such line of its last life.
-    // The first change of that life that was undone. It is kNever if only a VM's power loss may have undone some.
-    std::optional<Instant> undone;
-
-    [[nodiscard]] bool is_done() const { return done_at != kNever; }
-  };
 
   void read_done_lines();
   [[nodiscard]] const scenario::Process& spec_of(scenario::ProcessId id) const;
@@ -51,6 +41,8 @@ class Hearing {
   [[nodiscard]] std::string describe(scenario::ProcessId id) const;
   [[nodiscard]] static const char* ending_of(const Career& career);
   [[nodiscard]] std::string explain_reporter(scenario::ProcessId id) const;
+  // Null if nothing is.
+  [[nodiscard]] static const char* what_is_wrong_with_server(const Career& career);
 
   const records::SavedRun& run_;
   const scenario::Scenario& scenario_;

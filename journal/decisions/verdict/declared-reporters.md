@@ -61,4 +61,4 @@ The Python, Go and C++ SDKs were run from their own sources, plainly, under `env
 - A client's handler of `SIGCONT` exits with 0.
 - A `done` line on standard error says nothing of a buffer of standard output.
 
-Three more were mended later: see [their entry](../../bugs/verdict/bug-events-took-a-report-unseen.md).
+[Those were mended since](changes-deaths-and-children.md). So were three more: see [their entry](../../bugs/verdict/bug-events-took-a-report-unseen.md).

@@ -10,6 +10,7 @@
 #include "guest/kernel/expectations.h"
 #include "guest/kernel/signals/signals.h"
 #include "guest/world.h"
+#include "scenario/guest_paths.h"
 
 namespace simclock::kernel {
 namespace {
@@ -32,7 +33,8 @@ constexpr std::array kOwnSignals{SIGABRT, SIGSEGV, SIGBUS,  SIGFPE,    SIGILL,  
 // These ask a process to leave, which may take it any time.
 constexpr std::array kRequestsToLeave{SIGTERM, SIGINT, SIGQUIT};
 
-bool only_stops_or_continues(int signal) { return signal == SIGSTOP || signal == SIGCONT; }
+// A terminal sends these too, which only the family itself can have made.
+constexpr std::array kSignalsOfScripts{SIGHUP, SIGINT, SIGTERM};
 
 const scenario::GuestEvent* release_of(const scenario::Guest& spec) {
   const auto release = std::ranges::find(spec.events, EventKind::kRelease, &scenario::GuestEvent::kind);
@@ -113,8 +115,12 @@ void Services::schedule(size_t process, Instant earliest) {
 void Services::power_off() {
   note_who_defies_stop();
   set_paused(false);
+  on_changes_lost(std::exchange(authors_in_memory_, {}));
   for (size_t process = 0; process < services_.size(); ++process) {
     Service& service = services_[process];
+    if (const auto objection = service.is_dying() ? objection_to_death(process) : std::nullopt) {
+      init_.fail(describe_unmet(spec_of(process), *objection));
+    }
     if (service.runs || service.is_detached || service.start != kNever) {
       note_stage(process, Stage::kCut);
     }
@@ -209,7 +215,7 @@ void Services::note_who_defies_stop() {
   for (size_t process = 0; process < services_.size(); ++process) {
     Service& service = services_[process];
     service.has_defied_stop |=
-        service.runs && service.told_to_stop && service.leave == kNever && must_leave_at_its_stop(spec_of(process));
+        service.lives() && service.told_to_stop && service.leave == kNever && must_leave_at_its_stop(spec_of(process));
   }
 }
 
@@ -217,9 +223,9 @@ bool Services::signal_all(int signal) {
   note_who_defies_stop();
   bool has_hit = false;
   for (size_t process = 0; process < services_.size(); ++process) {
-    if (services_[process].runs && is_run(process)) {
+    if (services_[process].lives() && is_run(process)) {
       services_[process].signals_sent[signal] = kNever;
-      services_[process].signals_felt += only_stops_or_continues(signal) ? 0 : 1;
+      services_[process].signals_felt += signal == SIGSTOP ? 0 : 1;
       has_hit |= !services_[process].is_crashed;
       init_.signal(process, signal);
     }
@@ -240,7 +246,7 @@ void Services::on_signal_survived(size_t process, int signal) {
 }
 
 void Services::on_signal_ignored(size_t process, int signal) {
-  if (services_[process].signals_sent.erase(signal) > 0 && !only_stops_or_continues(signal)) {
+  if (services_[process].signals_sent.erase(signal) > 0 && signal != SIGSTOP) {
     --services_[process].signals_felt;
   }
 }
@@ -252,34 +258,35 @@ void Services::on_signal_spent(size_t process, int signal) {
 }
 
 void Services::on_signal_from_another(size_t process, int signal) {
-  if (!only_stops_or_continues(signal)) {
-    services_[process].at_best = Stage::kStruck;
+  services_[process].signals_from_others.set(signal);
+}
+
+void Services::on_child_killed(size_t process, int signal) {
+  Service& service = services_[process];
+  const bool is_scripted =
+      signal == SIGPIPE || (std::ranges::count(kSignalsOfScripts, signal) > 0 && !service.signals_from_others[signal]);
+  if (!is_scripted && !service.is_family_killed && is_program(process) &&
+      !std::exchange(service.has_lost_a_child, true)) {
+    note_stage(process, Stage::kChildKilled);
   }
 }
 
-void Services::suspect_execs(size_t process) {
-  const auto is_exec = [this](size_t each) { return spec_of(each).role == Role::kExec; };
-  for (size_t other = 0; other < services_.size(); ++other) {
-    if (other != process && init_.has_family(other)) {
-      services_[other].at_best = is_exec(process) ? Stage::kBesideExec : services_[other].at_best;
-      services_[process].at_best = is_exec(other) ? Stage::kBesideExec : services_[process].at_best;
+void Services::on_changes_lost(const guest::Authors& authors) {
+  for (const auto& [process, made_at] : authors) {
+    if (may_report(process)) {
+      init_.note(events::UndoneNote{process, made_at}.text());
     }
   }
 }
 
-void Services::note_undone(size_t process, std::optional<Instant> made_at) {
+bool Services::may_report(size_t process) const {
   const scenario::Process& spec = spec_of(process);
-  const bool is_server = spec.expect.kind == scenario::Expectation::Kind::kRunning && spec.done.empty();
-  if (may_be_checked() && !is_server && process != check_ && !spec.is_carrier()) {
-    init_.note(events::UndoneNote{static_cast<uint32_t>(process), made_at}.text());
-  }
+  return is_program(process) && (spec.expect.kind != scenario::Expectation::Kind::kRunning || !spec.done.empty());
 }
 
-void Services::suspect_undone() {
-  for (size_t process = 0; process < services_.size(); ++process) {
-    if (services_[process].started_at != kNever) {
-      note_undone(process, std::nullopt);
-    }
+void Services::on_change_in_memory(size_t process) {
+  if (guest::may_files_be_checked() && scenario::has_results_in_memory(init_.spec())) {
+    authors_in_memory_.add(process, init_.now());
   }
 }
 
@@ -291,8 +298,10 @@ bool Services::crash(bool keeps_down) {
     const bool is_due = service.start != kNever && is_run(process);
     const bool has_left_a_daemon = !service.runs && init_.has_family(process);
     // What an earlier crash has killed may not have gone yet, as in a pause.
-    has_hit |= has_left_a_daemon || (service.runs && !service.is_crashed);
-    if (service.runs || is_due || (has_left_a_daemon && is_run(process) && !init_.spec().container)) {
+    has_hit |= has_left_a_daemon || (service.lives() && !service.is_crashed);
+    // One that has died already is as it would be if it had gone.
+    const bool would_run = service.runs && (service.lives() || service.is_crashed || service.death.restarts());
+    if (would_run || is_due || (has_left_a_daemon && is_run(process) && !init_.spec().container)) {
       service.is_crashed = true;
       service.is_kept_down |= keeps_down;
       service.is_recalled = false;
@@ -391,8 +400,14 @@ void Services::start(size_t process) {
   if (all_that_run([](const Service& each) { return each.started_at != kNever; })) {
     give(Sign::kStarted);
   }
-  if (process != check_ && !spec_of(process).is_carrier()) {
+  if (is_program(process)) {
     note_stage(process, Stage::kBegun);
+  }
+  if (is_run(process) && awaits_readiness()) {
+    note_stage(process, Stage::kUnready);
+  }
+  if (scenario::starts_as_container(init_.spec(), process)) {
+    on_changes_lost(std::exchange(authors_in_memory_, {}));
   }
   init_.start(process);
 }
@@ -403,7 +418,7 @@ void Services::stop(size_t process) {
   service.told_to_stop = true;
   if (service.runs && process == check_) {
     init_.kill_group(process);
-  } else if (service.runs) {
+  } else if (service.lives()) {
     service.leave = must_leave_at_its_stop(spec_of(process)) ? init_.now() + kTimeToLeave : kNever;
     init_.signal(process, spec_of(process).stop_signal);
   }
@@ -414,10 +429,11 @@ void Services::sweep(size_t process) {
   services_[process].sweep = kNever;
   if (std::ranges::count(init_.spec().processes, Role::kRun, &scenario::Process::role) > 1) {
     cut_off_family(process);
+    services_[process].has_lost_a_child = true;  // What dies now is no news.
     return init_.kill_group(process);
   }
   for (size_t each = 0; each < services_.size(); ++each) {
-    services_[each].is_swept |= services_[each].runs;
+    services_[each].is_swept |= services_[each].lives();
     cut_off_family(each);
     services_[each].is_family_killed = true;
   }
@@ -446,14 +462,15 @@ void Services::note_stage(size_t process, Stage stage) {
   }
 }
 
-Stage Services::stage_at_exit(size_t process, int status, bool is_own_doing) const {
+Stage Services::stage_at_exit(size_t process) const {
   const Service& service = services_[process];
   const scenario::Process& spec = spec_of(process);
-  if (!is_own_doing) {
+  const int status = service.death.status;
+  if (!service.death.is_own_doing) {
     return Stage::kCut;
   }
   const bool is_as_expected = spec.expect.awaited() ? meets_expectation(spec, status, false) : status == 0;
-  if (service.told_to_stop) {
+  if (service.death.was_told_to_stop) {
     return is_as_expected || status == 0 || fatal_signal(status) == spec.stop_signal ? Stage::kStopped : Stage::kFailed;
   }
   if (!is_as_expected) {
@@ -462,7 +479,11 @@ Stage Services::stage_at_exit(size_t process, int status, bool is_own_doing) con
   if (service.signals_felt > 0) {
     return Stage::kSignalled;
   }
-  return init_.has_family(process) ? Stage::kLingers : service.at_best;
+  // A crash that came after its death may have killed what it had left running.
+  if (service.is_family_killed) {
+    return Stage::kDied;
+  }
+  return init_.has_family(process) ? Stage::kLingers : service.at_best();
 }
 
 void Services::cut_off_family(size_t process) {
@@ -471,7 +492,52 @@ void Services::cut_off_family(size_t process) {
   }
 }
 
+void Services::on_death(size_t process, int status) {
+  Service& service = services_[process];
+  if (!service.lives() || !is_program(process)) {
+    return;
+  }
+  const scenario::Process& spec = spec_of(process);
+  const bool is_own_doing = !is_excused(service, status);
+  service.has_died = true;
+  service.death = {status, is_own_doing, service.told_to_stop};
+  service.has_defied_stop &= !is_own_doing;
+  has_one_died_ |= fatal_signal(status) != 0;
+  if (!service.told_to_stop && (is_own_doing || !(service.is_kept_down || service.is_recalled))) {
+    const auto wait = service.restarts.after_exit(spec.restart, status, init_.now() - service.started_at);
+    service.death.restart_after = wait && init_.now() + *wait < spec.stop.value_or(kNever) ? *wait : kForever;
+  }
+  if (!is_own_doing) {
+    return;
+  }
+  if (!service.death.restarts()) {
+    if (spec.expect.kind == scenario::Expectation::Kind::kWarn && !has_succeeded(spec, status, service.told_to_stop)) {
+      service.failure_to_tell = status;
+    }
+  } else if (status != 0) {
+    service.failure_to_mend = status;
+    ++service.restarts.own_failures;
+    service.restarts.last_own_failure = status;
+  }
+  if (!service.told_to_stop) {
+    note_stage(process, service.signals_from_others.any() ? Stage::kStruck : Stage::kDied);
+  }
+}
+
+std::optional<std::string> Services::objection_to_death(size_t process) const {
+  const Service& service = services_[process];
+  const Death& death = service.death;
+  if (!death.is_own_doing || death.restarts() ||
+      meets_expectation(spec_of(process), death.status, death.was_told_to_stop)) {
+    return std::nullopt;
+  }
+  return service.is_swept && fatal_signal(death.status) == SIGKILL
+             ? "was killed by the `restart` of its guest's process, or the end of its service"
+             : describe_exit(death.status);
+}
+
 void Services::on_exit(size_t process, int status) {
+  on_death(process, status);
   Service& service = services_[process];
   service.runs = false;
   service.stop = service.leave = kNever;
@@ -480,37 +546,35 @@ void Services::on_exit(size_t process, int status) {
   } else if (spec_of(process).is_carrier()) {
     on_carrier_end(process, status);
   } else {
-    on_program_exit(process, status);
+    on_program_exit(process);
   }
   review();
 }
 
-void Services::on_program_exit(size_t process, int status) {
+void Services::on_program_exit(size_t process) {
   Service& service = services_[process];
   const scenario::Process& spec = spec_of(process);
-  has_one_died_ |= fatal_signal(status) != 0;
-  const bool is_own_doing = !is_excused(service, status);
-  service.has_defied_stop &= !is_own_doing;
-  const Stage stage = stage_at_exit(process, status, is_own_doing);
+  const Stage stage = stage_at_exit(process);
   service.is_detached = stage == Stage::kLingers;
   note_stage(process, stage);
+  if (const auto objection = objection_to_death(process)) {
+    init_.fail(describe_unmet(spec, *objection));
+  }
   if (service.is_recalled) {
-    schedule(process, init_.now() + kLeastReaction);
-  } else if (!restart_by_policy(process, status, is_own_doing)) {
-    service.has_succeeded = has_succeeded(spec, status, service.told_to_stop);
-    if (is_own_doing && !service.has_succeeded && spec.expect.kind == scenario::Expectation::Kind::kWarn) {
-      service.failure_to_tell = status;
-    }
-    if (is_own_doing && !meets_expectation(spec, status, service.told_to_stop)) {
-      const bool was_swept = service.is_swept && fatal_signal(status) == SIGKILL;
-      init_.fail(describe_unmet(
-          spec, was_swept ? "was killed by the `restart` of its guest's process, or the end of its service"
-                          : describe_exit(status)));
-    }
-    service.has_ended = service.has_succeeded || !service.is_kept_down;
-    if (is_run(process) && all_that_run([](const Service& each) { return each.has_ended; })) {
-      on_last_exit(process);
-    }
+    return schedule(process, init_.now() + kLeastReaction);
+  }
+  if (service.death.restarts() && !service.is_kept_down) {
+    schedule(process, init_.now() + service.death.restart_after);
+  }
+  if (service.start != kNever) {
+    service.sweep = init_.now() + kLeastReaction;
+    service.restarts.pending = service.death.status;
+    return;
+  }
+  service.has_succeeded = has_succeeded(spec, service.death.status, service.death.was_told_to_stop);
+  service.has_ended = service.has_succeeded || !service.is_kept_down;
+  if (is_run(process) && all_that_run([](const Service& each) { return each.has_ended; })) {
+    on_last_exit(process);
   }
 }
 
@@ -518,7 +582,7 @@ void Services::on_orphans_end() {
   for (size_t process = 0; process < services_.size(); ++process) {
     if (services_[process].is_detached && !init_.has_family(process)) {
       services_[process].is_detached = false;
-      note_stage(process, services_[process].at_best);
+      note_stage(process, services_[process].at_best());
     }
   }
 }
@@ -560,26 +624,8 @@ void Services::on_carrier_end(size_t process, int status) {
   }
 }
 
-bool Services::restart_by_policy(size_t process, int status, bool is_own_doing) {
-  Service& service = services_[process];
-  if (service.told_to_stop || service.is_kept_down) {
-    return false;
-  }
-  if (const auto wait =
-          service.restarts.after_exit(spec_of(process).restart, status, init_.now() - service.started_at)) {
-    schedule(process, init_.now() + *wait);
-  }
-  if (service.start == kNever) {
-    return false;
-  }
-  service.sweep = init_.now() + kLeastReaction;
-  service.restarts.pending = status;
-  if (is_own_doing && status != 0) {
-    service.failure_to_mend = status;
-    ++service.restarts.own_failures;
-    service.restarts.last_own_failure = status;
-  }
-  return true;
+bool Services::awaits_readiness() const {
+  return (check_ || init_.spec().readiness.port != 0) && !signs_given_[static_cast<size_t>(Sign::kReady)];
 }
 
 void Services::schedule_check() {
@@ -617,7 +663,18 @@ void Services::on_listening(uint16_t port) {
   }
 }
 
+void Services::on_family_listening(size_t process) {
+  if (is_program(process) && !std::exchange(services_[process].has_listened, true)) {
+    note_stage(process, Stage::kListens);
+  }
+}
+
 void Services::give(Sign sign) {
+  if (sign == Sign::kReady && awaits_readiness()) {
+    for (size_t process = 0; process < services_.size(); ++process) {
+      is_run(process) ? note_stage(process, Stage::kReady) : void();
+    }
+  }
   const bool is_awaited =
       sign == Sign::kEnded || sign == Sign::kChecked ? init_.spec().is_optional : init_.spec().gives_signs;
   if (!std::exchange(signs_given_[static_cast<size_t>(sign)], true) && is_awaited) {
@@ -712,6 +769,10 @@ void Services::add_to(guest::Report& report) const {
             guest::world().scenario().cues[release_of(init_.spec())->cued.cue].text);
     } else if (taker_ && is_powered_ && is_run(process) && spec.expect.awaited()) {
       unmet("was still waiting at the end for the copy of another guest's folder");
+    } else if (const auto objection = service.is_dying() ? objection_to_death(process) : std::nullopt) {
+      unmet(*objection);
+    } else if (service.is_dying() && service.death.restarts() && !service.is_kept_down && spec.expect.awaited()) {
+      unmet(describe_exit(service.death.status) + " and had not started again at the end");
     } else if (service.start != kNever && service.restarts.pending && spec.expect.awaited()) {
       unmet(describe_exit(*service.restarts.pending) + " and had not started again at the end");
     } else if (service.failure_to_mend && spec.expect.awaited() && !service.told_to_stop) {
@@ -719,9 +780,9 @@ void Services::add_to(guest::Report& report) const {
     } else if (service.start != kNever && !service.restarts.pending && spec.expect.judged() &&
                (spec.expect.awaited() || paused_at_ == kNever)) {
       unmet("had not started at the end");
-    } else if (service.runs && spec.expect.awaited()) {
+    } else if (service.lives() && spec.expect.awaited()) {
       unmet("was still running at the end");
-    } else if (service.has_defied_stop || (service.runs && service.told_to_stop && must_leave_at_its_stop(spec))) {
+    } else if (service.has_defied_stop || (service.lives() && service.told_to_stop && must_leave_at_its_stop(spec))) {
       (service.leave == kNever ? report.unmet_expectations : report.warnings)
           .push_back(name_of(spec) + " had not obeyed its `stop` at the end");
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+#include <csignal>
 #include <map>
 #include <optional>
 #include <span>
@@ -9,6 +11,7 @@
 #include "base/random.h"
 #include "events/process_notes.h"
 #include "events/timeline.h"
+#include "guest/authors.h"
 #include "guest/guest.h"
 #include "guest/kernel/restarts.h"
 
@@ -76,18 +79,25 @@ class Services {
   void on_signal_ignored(size_t process, int signal);
   // It, or something that it has started, has not ignored a signal from another of the scenario's processes.
   void on_signal_from_another(size_t process, int signal);
-  // For an init that cannot tell of such signals, once a process has started.
-  void suspect_execs(size_t process);
+  // Something that it has started in its present life dies of a signal. None of its family has sent that, but for the
+  // victim to itself alone.
+  void on_child_killed(size_t process, int signal);
   // See events::UndoneNote.
-  void note_undone(size_t process, std::optional<Instant> made_at);
-  // Before a power loss, for an init that cannot tell what that undoes.
-  void suspect_undone();
+  void on_changes_lost(const guest::Authors& authors);
+  // To a file or a folder of a file system in memory.
+  void on_change_in_memory(size_t process);
+  // It is bound to exit. That is judged now, since its disk may hold it while other events come.
+  void on_death(size_t process, int status);
+  // It has gone.
   void on_exit(size_t process, int status);
-  // On an address that other guests can reach.
+  // These two are for an address that other guests can reach.
   void on_listening(uint16_t port);
+  void on_family_listening(size_t process);
   // Something that one of the processes had left behind has ended.
   void on_orphans_end();
 
+  // Whether it is a reporter for any check that a scenario could have.
+  [[nodiscard]] bool may_report(size_t process) const;
   [[nodiscard]] bool is_due_to_start(size_t process) const { return services_[process].start != kNever; }
   // No awaited process runs and nothing waits to start, unless by an event to come.
   [[nodiscard]] bool is_at_rest() const;
@@ -96,6 +106,16 @@ class Services {
   void add_to(guest::Report& report) const;
 
  private:
+  // As it was judged at its instant.
+  struct Death {
+    int status = 0;
+    bool is_own_doing = false;
+    bool was_told_to_stop = false;
+    Duration restart_after = kForever;  // If its `restart` follows, which excuses it.
+
+    [[nodiscard]] bool restarts() const { return restart_after != kForever; }
+  };
+
   struct Service {
     Instant start = kNever;  // While it waits to start.
     Instant stop = kNever;   // While it waits to be stopped.
@@ -103,28 +123,39 @@ class Services {
     Instant leave = kNever;  // While a server has time to obey its `stop`.
     Instant started_at = kNever;
     bool runs = false;
+    bool has_died = false;  // It still runs until its disk lets it go.
+    bool has_listened = false;
+    bool has_lost_a_child = false;
     bool told_to_stop = false;
     bool has_defied_stop = false;  // Its time to leave was over when an event struck.
     bool has_ended = false;        // And nothing is to start it again.
     bool has_succeeded = false;
-    bool is_detached = false;             // It has finished, and left something running.
-    bool is_crashed = false;              // A crash has killed it, or is about to.
-    bool is_swept = false;                // So has the restart of another process.
-    bool is_family_killed = false;        // It does not start again until all of that has gone.
-    bool is_kept_down = false;            // Until the end of a crash.
-    bool is_recalled = false;             // The crash has ended before it had died.
-    std::map<int, Instant> signals_sent;  // By events, with until when each may be the cause of its end.
-    int signals_felt = 0;  // Those of them that it did not ignore, and that did not just stop or continue it.
-    events::StageNote::Stage at_best = events::StageNote::Stage::kFinished;  // What other processes have left it.
-    std::optional<int> failure_to_tell;                                      // The last, under `expect: warn`.
+    bool is_detached = false;               // It has finished, and left something running.
+    bool is_crashed = false;                // A crash has killed it, or is about to.
+    bool is_swept = false;                  // So has the restart of another process.
+    bool is_family_killed = false;          // It does not start again until all of that has gone.
+    bool is_kept_down = false;              // Until the end of a crash.
+    bool is_recalled = false;               // The crash has ended before it had died.
+    std::map<int, Instant> signals_sent;    // By events, with until when each may be the cause of its end.
+    int signals_felt = 0;                   // Those of them that it did not ignore, and that did not just stop it.
+    std::bitset<NSIG> signals_from_others;  // See on_signal_from_another.
+    Death death;
+    std::optional<int> failure_to_tell;  // The last, under `expect: warn`.
     std::optional<int> failure_to_mend;  // Its own, until the restart that excuses it.
     Restarts restarts;
+
+    [[nodiscard]] bool lives() const { return runs && !has_died; }
+    [[nodiscard]] bool is_dying() const { return runs && has_died; }
+    [[nodiscard]] events::StageNote::Stage at_best() const {
+      return signals_from_others.any() ? events::StageNote::Stage::kStruck : events::StageNote::Stage::kFinished;
+    }
   };
 
   [[nodiscard]] const scenario::Process& spec_of(size_t process) const {
     return init_.spec().processes_in(init_.timeline().version())[process];
   }
   [[nodiscard]] bool is_run(size_t process) const { return spec_of(process).role == scenario::Process::Role::kRun; }
+  [[nodiscard]] bool is_program(size_t process) const { return process != check_ && !spec_of(process).is_carrier(); }
   [[nodiscard]] bool all_that_run(bool (*is_so)(const Service&)) const;
   // The present, less the time spent in pauses.
   [[nodiscard]] Instant time_awake() const { return std::min(init_.now(), paused_at_) - paused_for_; }
@@ -144,11 +175,13 @@ class Services {
   void sweep(size_t process);
   [[nodiscard]] bool is_excused(const Service& service, int status) const;
   void note_stage(size_t process, events::StageNote::Stage stage);
-  [[nodiscard]] events::StageNote::Stage stage_at_exit(size_t process, int status, bool is_own_doing) const;
+  [[nodiscard]] events::StageNote::Stage stage_at_exit(size_t process) const;
   // What it had left running is about to be killed.
   void cut_off_family(size_t process);
-  bool restart_by_policy(size_t process, int status, bool is_own_doing);
-  void on_program_exit(size_t process, int status);
+  // Nothing if the scenario allows its death.
+  [[nodiscard]] std::optional<std::string> objection_to_death(size_t process) const;
+  void on_program_exit(size_t process);
+  [[nodiscard]] bool awaits_readiness() const;
   void on_last_exit(size_t process);
   void schedule_check();
   void on_check_end(int status);
@@ -161,6 +194,7 @@ class Services {
   Init& init_;
   std::vector<Service> services_;
   std::map<size_t, events::EventPlace> open_execs_;  // Whose commands have yet to start.
+  guest::Authors authors_in_memory_;                 // Only if the results have such files.
   Instant resumed_at_ = kNever;
   std::optional<size_t> check_;
   std::optional<size_t> taker_;  // Until it has filled the mounts.

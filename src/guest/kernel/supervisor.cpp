@@ -126,9 +126,7 @@ void Supervisor::renew(const scenario::Renewal& renewal) {
     kernel_.files().change_image(timeline_.version());
   }
   for (const uint32_t disk : renewal.emptied_disks) {
-    Drive& drive = kernel_.files().volume().drive(disk);
-    note_undone(drive.authors());
-    drive.forget_authors();
+    kernel_.files().volume().drive(disk).note_loss_of_all();
     kernel_.files().empty_disk(disk);
   }
   std::ignore = kernel_.take_charges();
@@ -147,10 +145,6 @@ void Supervisor::power_off() {
   powered_ = false;
   kernel_.network().set_powered(false);
   set_paused(false);
-  // Before the processes' files are closed, which no program has asked for.
-  for (size_t disk = 0; disk < spec().disk_count(); ++disk) {
-    note_undone(kernel_.files().volume().drive(disk).authors_of_unsynced_changes());
-  }
   destroy_all_processes(kernel_);
   break_off_all_lines(kernel_);
   caught_ = {};
@@ -158,12 +152,6 @@ void Supervisor::power_off() {
   std::ignore = kernel_.take_charges();  // No kernel has done this work, so it must not hold up the next start.
   running_.clear();
   services_.power_off();
-}
-
-void Supervisor::note_undone(const Authors& authors) {
-  for (const auto& [process, since] : authors) {
-    services_.note_undone(process, since);
-  }
 }
 
 void Supervisor::set_paused(bool paused) {
@@ -283,10 +271,36 @@ void Supervisor::on_signal_spent(int pid, int signal) {
   }
 }
 
-void Supervisor::on_signal_sent(const Process& sender, const Process& target, int signal) {
-  if (sender.origin != target.origin && !target.zombie() && !is_of_earlier_life(target) &&
-      !goes_unfelt(target, signal)) {
+void Supervisor::on_signal_sent(uint32_t origin, Process& target, int signal, bool is_to_itself) {
+  if (origin == target.origin) {
+    target.signals_from_kin |= is_to_itself ? 0 : signal_bit(signal);
+  } else if (powered_ && !target.exit_status && !is_of_earlier_life(target) && !goes_unfelt(target, signal)) {
     services_.on_signal_from_another(target.origin, signal);
+  }
+}
+
+void Supervisor::on_death(const Process& process, int status) {
+  if (!powered_) {
+    return;
+  }
+  if (const auto own = running_.find(process.pid); own != running_.end()) {
+    services_.on_death(own->second, status);
+  } else if (WIFSIGNALED(status) && (process.signals_from_kin & signal_bit(WTERMSIG(status))) == 0 &&
+             !is_of_earlier_life(process)) {
+    services_.on_child_killed(process.origin, WTERMSIG(status));
+  }
+}
+
+void Supervisor::on_listening(uint16_t port) {
+  if (const Process& listener = kernel_.scheduler().current().process(); !is_of_earlier_life(listener)) {
+    services_.on_family_listening(listener.origin);
+  }
+  services_.on_listening(port);
+}
+
+void Supervisor::on_change_in_memory() {
+  if (!kernel_.scheduler().idle()) {
+    services_.on_change_in_memory(kernel_.scheduler().current().process().origin);
   }
 }
 

@@ -13,7 +13,6 @@
 
 namespace simclock::kernel {
 
-class Authors;
 class Cpu;
 
 // A process guest's init. It carries out the orders of its Services, and the guest's events: power loss, power on,
@@ -45,9 +44,12 @@ class Supervisor final : private InitProcess, private Services::Init {
 
  private:
   void on_child_exit(int pid, int status) override;
-  void on_listening(uint16_t port) override { services_.on_listening(port); }
+  void on_listening(uint16_t port) override;
   void on_signal_spent(int pid, int signal) override;
-  void on_signal_sent(const Process& sender, const Process& target, int signal) override;
+  void on_death(const Process& process, int status) override;
+  void on_signal_sent(uint32_t origin, Process& target, int signal, bool is_to_itself) override;
+  void on_changes_lost(const guest::Authors& authors) override { services_.on_changes_lost(authors); }
+  void on_change_in_memory() override;
   [[nodiscard]] bool is_of_earlier_life(const Process& process) const override;
   [[nodiscard]] bool may_interrupt() const override;
 
@@ -73,7 +75,6 @@ class Supervisor final : private InitProcess, private Services::Init {
   NameServer::State& names();
   void power_on();
   void power_off();
-  void note_undone(const Authors& authors);
   void set_paused(bool paused);
   [[nodiscard]] bool waits_for_turn(size_t index) const;
 

@@ -98,6 +98,11 @@ void Board::boot_until(Instant instant) {
   }
 }
 
+void Board::cut_power() {
+  kernel_->reply({.kind = SIMCLOCK_POWER_LOST});
+  serve();
+}
+
 std::string Board::tear_writes(Instant at, const guest::Tear& tear) {
   torn_files_.emplace(guest::world().scenario().guests[id_], disks_.store().file(), tear,
                       disks_.store().lose_power(tear, at));
@@ -301,6 +306,21 @@ void Board::serve() {
         break;
       case SIMCLOCK_SIGNAL_SPENT:
         listener_.on_signal_spent(static_cast<int>(request.time), payload.front());
+        break;
+      case SIMCLOCK_DIED:
+        listener_.on_death(static_cast<int>(request.time), load<int32_t>(payload.data()));
+        break;
+      case SIMCLOCK_CHILD_KILLED:
+        listener_.on_child_killed(static_cast<int>(request.time), payload.front());
+        break;
+      case SIMCLOCK_STRUCK:
+        listener_.on_struck(static_cast<int>(request.time), payload.front());
+        break;
+      case SIMCLOCK_LISTENS:
+        listener_.on_listening(static_cast<int>(request.time));
+        break;
+      case SIMCLOCK_CHANGE:
+        listener_.on_change(load<simclock_change>(payload.data()));
         break;
       case SIMCLOCK_CONTROL:
         if (payload.size() >= sizeof(InitNotice)) {

@@ -31,6 +31,11 @@ class Board {
     virtual void on_assertion(Instant at, int family, int pid, ByteView bytes) = 0;
     virtual void on_family_ended(int pid) = 0;
     virtual void on_signal_spent(int pid, int signal) = 0;
+    virtual void on_death(int pid, int status) = 0;
+    virtual void on_child_killed(int family, int signal) = 0;
+    virtual void on_struck(int family, int signal) = 0;
+    virtual void on_listening(int family) = 0;
+    virtual void on_change(const simclock_change& change) = 0;
     virtual void on_notice(Instant at, const InitNotice& notice, ByteView bytes) = 0;
     virtual void on_remapping() = 0;
     virtual const scenario::Corruption& next_corruption() = 0;
@@ -80,7 +85,9 @@ class Board {
     resume(SIMCLOCK_FINISH, at, kNever);
   }
 
-  // Cuts the power, and tears what was not synced. Returns the sectors that are yet to be put into their files.
+  // The kernel tells what it has not saved, and gets no further.
+  void cut_power();
+  // May follow that, to tear what was not synced. Returns the sectors that are yet to be put into their files.
   std::string tear_writes(Instant at, const guest::Tear& tear);
 
   // For a kernel that was booted only for this: gives init an order, and runs on until

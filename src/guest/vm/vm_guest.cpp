@@ -12,6 +12,7 @@
 #include "guest/kernel/cpu/hidden_load.h"
 #include "guest/kernel/net/ip/ip_header.h"
 #include "guest/kernel/services.h"
+#include "guest/vm/authorship.h"
 #include "guest/vm/board.h"
 #include "guest/vm/file_intake.h"
 #include "guest/vm/housing.h"
@@ -119,6 +120,11 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
       });
     }
     if (!intake.has_all()) {
+      // The records have ended, so no check can learn of it.
+      if (has_lost_changes_unnoted_ || authorship_.may_have_unsaved()) {
+        report_.unmet_expectations.emplace_back(
+            "its files had to be read from its disk, which may lack changes that a check's command needs");
+      }
       attempt_export(intake, [&] {
         power_on(spec(), BootPurpose::kExport);
         board_->boot_until(kStart - guest::kUptimeAtStart);
@@ -242,8 +248,8 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
       case EventKind::kKill:
         output_.on_kill(*sink_, now_);
         end_usage(now_);
+        board_ ? board_->cut_power() : void();
         tear_writes();
-        services_.suspect_undone();
         power_off();
         return corrupt_while_off();
       case EventKind::kPause:
@@ -273,8 +279,8 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
       boot_for_chore(BootPurpose::kChangeImage);
     }
     if (!renewal.emptied_disks.empty()) {
-      for (const auto& [process, pid] : last_pids_) {
-        services_.note_undone(process, kStart);
+      for (const uint32_t disk : renewal.emptied_disks) {
+        services_.on_changes_lost(authorship_.empty_disk(disk));
       }
       boot();
       usage_at_boot_.reset();
@@ -501,6 +507,51 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
     }
   }
 
+  // Of a family of a process's last life.
+  [[nodiscard]] std::optional<uint32_t> present_process_of(int family) const {
+    const auto found = families_.find(family);
+    const bool is_present = found != families_.end() && last_pids_.at(found->second) == family;
+    return is_present && !is_over_ ? std::optional(found->second) : std::nullopt;
+  }
+
+  void on_death(int pid, int status) override {
+    if (const auto process = present_process_of(pid)) {
+      services_.on_death(*process, status);
+    }
+  }
+
+  void on_child_killed(int family, int signal) override {
+    if (const auto process = present_process_of(family)) {
+      services_.on_child_killed(*process, signal);
+    }
+  }
+
+  void on_struck(int family, int signal) override {
+    if (const auto process = present_process_of(family)) {
+      services_.on_signal_from_another(*process, signal);
+    }
+  }
+
+  void on_listening(int family) override {
+    if (const auto process = present_process_of(family)) {
+      services_.on_family_listening(*process);
+    }
+  }
+
+  void on_change(const simclock_change& change) override {
+    if (!guest::may_files_be_checked()) {
+      return;
+    }
+    const auto family = families_.find(change.family);
+    const bool counts = family != families_.end() && services_.may_report(family->second);
+    if (change.kind == SIMCLOCK_MEMORY_CHANGED) {
+      return counts ? services_.on_change_in_memory(family->second) : void();
+    }
+    const guest::Authors lost = authorship_.take(change, counts ? std::optional(family->second) : std::nullopt, now());
+    has_lost_changes_unnoted_ |= is_over_ && !lost.empty();
+    services_.on_changes_lost(lost);
+  }
+
   void on_writer_ended(Instant at, int pid, bool is_by_signal) override {
     if (!board_ || !board_->is_unseen()) {
       output_.on_writer_ended(*sink_, std::max(at, now_), pid, is_by_signal);
@@ -547,7 +598,6 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
       case InitNotice::Kind::kStarted:
         families_[notice.value] = process_of(notice);
         last_pids_[process_of(notice)] = notice.value;
-        services_.suspect_execs(process_of(notice));
         return output_.on_start(process_of(notice));
       case InitNotice::Kind::kListening:
         return services_.on_listening(notice.value);
@@ -593,6 +643,8 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
   bool is_paused_ = false;
   std::map<int, uint32_t> families_;   // The scenario's processes by pid, while anything of theirs lives.
   std::map<uint32_t, int> last_pids_;  // The other way round, of each one's last life.
+  Authorship authorship_;
+  bool has_lost_changes_unnoted_ = false;
   bool has_failed_ = false;
   bool is_over_ = false;
   bool is_just_restored_ = false;

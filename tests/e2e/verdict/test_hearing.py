@@ -18,7 +18,7 @@ CUT, RUNS, AGAIN = "was cut short by an event", "was still running at the end", 
 STOPPED, SIGNALLED = "ran until its `stop`", "exited after an event's signal"
 LINGERS, ORPHANED = "left a process running,", "left a process running, which was then killed"
 NEVER, FAILED = "never started", "failed"
-UNDONE, UNSEEN = "had changed files", "lost power after it had run"
+UNDONE = "had changed files"
 ONCE = "test -e tried || { touch tried; sync; %s; }; "
 
 
@@ -79,7 +79,17 @@ LIVES = {
     },
     "keeps its report in a buffer": ("(echo stale; echo over; sleep 99) | sed ''", {}, [], RUNS, False),
     "never ends its line": ("printf over; sleep 99", {}, [at(1, "kill")], CUT, False),
-    "ends its line in CRLF, on stderr": ("printf 'over\\r\\n' >&2; sleep 99", {}, [], RUNS, True),
+    "ends its line in CRLF": ("printf 'over\\r\\n'; sleep 99", {}, [], RUNS, True),
+    "is done on stderr, and runs on": ("echo over >&2; sleep 99", {}, [], RUNS, False),
+    "is done on stderr, and is stopped": ("echo over >&2; sleep 99", {"stop": "3s"}, [], STOPPED, False),
+    "is done on stderr, in a whole second life": ("sleep 2; echo over >&2", {}, [at(1, "crash", 1)], AGAIN, True),
+    "leaves when it is continued": (
+        "trap 'exit 0' CONT; sleep 2 & wait; sleep 3; echo over",
+        {},
+        [signal(1, "STOP"), signal(3, "CONT")],
+        SIGNALLED,
+        False,
+    ),
 }
 
 
@@ -95,9 +105,8 @@ def test_a_client_is_heard_by_its_exit_or_its_done_line(simclock, kind, life):
         for guest in ("c0", "c1")
     }
     for name, found in findings(simclock, scenario).items():
-        why = UNSEEN if (kind, life, name) == ("vm", "kill afterwards", "command of c0") else reason
-        is_heard = is_done if name.endswith("c1") else why is None
-        assert found.startswith("passed" if is_heard else f"inconclusive: sh on {name[-2:]} {why}"), name
+        is_heard = is_done if name.endswith("c1") else reason is None
+        assert found.startswith("passed" if is_heard else f"inconclusive: sh on {name[-2:]} {reason}"), name
 
 
 @both_kinds
@@ -178,6 +187,7 @@ def test_an_early_end_does_not_excuse_an_audit(simclock):
     assert finding(simclock, scenario).startswith("passed")
 
 
+LISTENS = "/usr/bin/python3 -BS -c \"import socket, time; s = socket.create_server(('', 80)); time.sleep(%s)\"; exit 1"
 # The server's script, keys and events, and what is wrong with it.
 SERVERS = {
     "is killed": ("sleep 99", {}, [at(1, "kill")], None),
@@ -188,6 +198,30 @@ SERVERS = {
     "is killed before its start": ("sleep 99", {"start": "2s"}, [at(1, "kill")], "never started"),
     "waits for ever": ("sleep 99", {"after": {"db": "completed"}}, [], "never started"),
     "cannot recover": (ONCE % "sleep 99" + "exit 1", {"restart": "always"}, [at(2, "kill", 1)], "had ended of itself"),
+    **{
+        f"takes {seconds} s to fail": (f"sleep {seconds}; exit 1", {"restart": "always"}, [], "had ended of itself")
+        for seconds in (1, 2, 3, 5)
+    },
+    "takes long to leave with 0": ("sleep 3", {"restart": "always"}, [], "had ended of itself"),
+    "is killed in its loop": ("sleep 3; exit 1", {"restart": "always"}, [at(5, "kill")], "had ended of itself"),
+    "slowly fails to recover": (
+        ONCE % "sleep 99" + "sleep 2; exit 1",
+        {"restart": "always"},
+        [at(2, "kill", 1)],
+        "had ended of itself",
+    ),
+    "listens at each failing start": (LISTENS % 3.5, {"restart": "always"}, [], "had ended of itself"),
+    "fails late, and listens again": (LISTENS % 6, {"restart": "always"}, [], None),
+    "is back, and boots at the end": (
+        ONCE % "sleep 1; exit 1" + "sleep 99",
+        {"restart": "always"},
+        [at(5, "kill", 3.9)],
+        None,
+    ),
+    "never listens": ("sleep 99", {"ready": {"listens": 80}}, [], "never got ready"),
+    "never passes its probe": ("sleep 99", {"ready": {"command": "false"}}, [], "never got ready"),
+    "gets ready": (LISTENS % 99, {"ready": {"listens": 80}}, [at(2, "kill", 1)], None),
+    "passes its probe": ("sleep 99", {"ready": {"command": "true"}}, [], None),
 }
 
 
@@ -200,9 +234,25 @@ def test_a_server_must_have_started_and_not_be_left_failed(simclock, kind, life)
     assert found.startswith(f"inconclusive: the server sh on c {fault}" if fault else "passed")
 
 
+@pytest.mark.parametrize(
+    "keys, events, fault",
+    [
+        ({}, [], None),
+        ({"exec": LEADER}, [OUTAGE], None),
+        ({}, [OUTAGE], "never started"),
+        ({"at": "20s"}, [], "never started"),
+    ],
+    ids=str,
+)
+def test_a_server_that_an_exec_starts_must_have_started(simclock, keys, events, fault):
+    db = shell("test {{index}} = 0 || echo I lead; sleep 99", expect="running", count=2)
+    event = {"at": "2s", "exec": "db0", "command": "sleep 99", "expect": "running"} | keys
+    found = finding(simclock, checked({"db": db, "c": shell("true")}, event, *events))
+    assert found.startswith(f"inconclusive: the server sleep on db0 {fault}" if fault else "passed")
+
+
 SYNCED = "echo fine >history; sync; "
-# The client's script and events, and why a command cannot count on its files: without `done`, and with it. A VM does
-# not show what a power loss undoes, so only `done` helps there.
+# The client's script and events, and why a command cannot count on its files: without `done`, and with it.
 HISTORIES = {
     "is not synced": ("echo stale >history; echo over", [at(1, "kill")], UNDONE, UNDONE),
     "is synced": (SYNCED + "echo over", [at(1, "kill")], None, None),
@@ -230,7 +280,7 @@ def test_a_command_does_not_rest_on_files_that_a_kill_took(simclock, kind, histo
     scenario["checks"] |= {guest: {"command": "true", "from": guest} for guest in ("c0", "c1")}
     found = findings(simclock, scenario)
     assert found["safe"].startswith("passed")
-    for guest, reason in zip(("c0", "c1"), reasons if kind == "process" else (UNSEEN, None)):
+    for guest, reason in zip(("c0", "c1"), reasons):
         assert found[guest].startswith(f"inconclusive: sh on {guest} {reason}" if reason else "passed")
 
 
@@ -238,7 +288,6 @@ def test_a_command_does_not_rest_on_files_that_a_kill_took(simclock, kind, histo
 def test_an_audits_files_are_told_from_its_servers(simclock, kind):
     db = shell("while echo up >>log; do sleep 0.1; done", expect="running", kind=kind)
     audit = at(1, "exec", command="sh -c 'echo fine >history; sync; echo over'")
-    audit |= {"done": "over"} if kind == "vm" else {}
     check = {"command": "true"}
     assert finding(simclock, checked({"c": db}, audit, at(2, "kill", 1), check=check)).startswith("passed")
     emptied = checked({"c": db}, audit, at(2, "kill"), at(3, "start", disk="empty"), check=check)
@@ -258,12 +307,79 @@ STRIKES = {
 
 @both_kinds
 @pytest.mark.parametrize("strike", STRIKES)
-def test_a_client_that_an_exec_may_have_sent_away_is_not_heard(simclock, kind, strike):
+@pytest.mark.parametrize("sender", ["exec", "run", "ready"])
+def test_a_client_that_another_process_has_sent_away_is_not_heard(simclock, kind, strike, sender):
     script, name, is_felt = STRIKES[strike]
-    event = at(1, "exec", command=f"sh -c 'kill -{name} $(cat pid)'", expect="any")
-    reason = "ran beside the command" if kind == "vm" else "exited after a signal from another" if is_felt else None
-    found = finding(simclock, checked({"c": shell(script, kind=kind)}, event))
+    command = ["sh", "-c", f"sleep 0.5; kill -{name} $(cat pid)"]
+    run = [{"command": ["sh", "-c", script]}] + [{"command": command, "expect": "any"}] * (sender == "run")
+    client = {"run": run, "kind": kind} | ({"ready": {"command": command}} if sender == "ready" else {})
+    events = [at(0.5, "exec", command=command, expect="any")] * (sender == "exec")
+    reason = "exited after a signal from another" if is_felt else None
+    found = finding(simclock, checked({"c": client}, *events))
     assert found.startswith(f"inconclusive: sh on c {reason}" if reason else "passed")
+
+
+BY_A_PIPE = """
+import os, signal
+from fcntl import *
+pipe, other_end = os.pipe()
+fcntl(pipe, F_SETOWN, int(open("pid").read()))
+fcntl(pipe, 10, signal.SIGTERM)  # F_SETSIG
+fcntl(pipe, F_SETFL, os.O_ASYNC)
+os.write(other_end, b".")
+"""
+
+
+@both_kinds
+def test_a_signal_through_a_files_owner_comes_from_whoever_set_that(simclock, kind):
+    event = at(1, "exec", command=["/usr/bin/python3", "-BS", "-c", BY_A_PIPE], expect="any")
+    found = finding(simclock, checked({"c": shell(LEAVES, kind=kind)}, event))
+    assert found.startswith("inconclusive: sh on c exited after a signal from another")
+
+
+def child(script):
+    return "sh -c " + shlex.quote(script)
+
+
+# The client's script, and whether it has lost a child before it exited, and before its `done` line.
+CHILDREN = {
+    "aborts in a pipeline": (child("kill -ABRT $$") + " | tee log; echo over", True, True),
+    "crashes in the background": (child("kill -SEGV $$") + " & wait; echo over", True, True),
+    "crashes as an orphan": (child("sleep 1; kill -BUS $$") + " & echo over", True, False),
+    "is a grandchild": (child(child("kill -ILL $$") + "; true") + "; echo over", True, True),
+    "is ended by a limit": (child("ulimit -f 0; echo stale >log") + "; echo over", True, True),
+    "crashes after the report": ("echo over; " + child("kill -ABRT $$") + "; true", True, False),
+    "finds nothing": ("grep stale /dev/null; echo over", False, False),
+    "loses its reader": ("yes | head -1; echo over", False, False),
+    "is killed by its script": ("sleep 9 & sleep 0.1; kill -KILL $!; wait; echo over", False, False),
+    **{
+        f"times out by {name}": (f"timeout -s {name} 1 {child('sleep 9; true')}; echo over", False, False)
+        for name in ("TERM", "KILL", "ABRT")
+    },
+    "dies with its parent": (child("setpriv --pdeathsig KILL sleep 9 & sleep 1") + "; echo over", False, False),
+}
+
+
+@both_kinds
+def test_a_childs_crash_counts_and_its_other_endings_do_not(simclock, kind):
+    guests, expected = {}, {}
+    for number, (case, (script, *losses)) in enumerate(CHILDREN.items()):
+        for name, keys, has_lost_one in zip((f"plain{number}", f"done{number}"), ({}, {"done": "^over$"}), losses):
+            guests[name] = shell(script, kind=kind, **keys)
+            expected[name] = case, f"inconclusive: sh on {name} had a child that crashed" if has_lost_one else "passed"
+    checks = {name: {"metric": "bad", "at_most": 0, "from": name} for name in guests}
+    found = findings(simclock, checked(guests) | {"checks": checks})
+    assert [(case, found[name]) for name, (case, start) in expected.items() if not found[name].startswith(start)] == []
+
+
+@both_kinds
+def test_a_done_line_does_not_vouch_for_a_child_that_was_lost_before_it(simclock, kind):
+    def found(script, *events):
+        return finding(simclock, checked({"c": shell(script + "; echo over", kind=kind, done="over")}, *events))
+
+    strike = at(1, "exec", command="sh -c 'kill $(cat pid)'", expect="any")
+    assert "had a child that crashed or was killed" in found(child("echo $$ >pid; exec sleep 2"), strike)
+    assert "had a child that crashed" in found(ONCE % child("kill -ABRT $$") + "sleep 2", at(1, "crash", 1))
 
 
 @both_kinds

@@ -8,6 +8,10 @@
 #include "guest/kernel/core/process.h"
 #include "guest/kernel/core/process_index.h"
 
+namespace simclock::guest {
+class Authors;
+}
+
 namespace simclock::kernel {
 
 // Hears of the exits of init's children, and of what may make the guest ready.
@@ -16,8 +20,13 @@ class InitProcess {
   virtual void on_child_exit(int pid, int status) = 0;
   // As Services has it.
   virtual void on_signal_spent(int pid, int signal) = 0;
-  // Before a program's signal reaches its target.
-  virtual void on_signal_sent(const Process& sender, const Process& target, int signal) = 0;
+  // Any process is bound to exit. Its disk may still hold it for long.
+  virtual void on_death(const Process& process, int status) = 0;
+  // Before a program's signal reaches its target. The sender has that Process::origin.
+  virtual void on_signal_sent(uint32_t origin, Process& target, int signal, bool is_to_itself) = 0;
+  virtual void on_changes_lost(const guest::Authors& authors) = 0;
+  // By the current thread, to a file or a folder.
+  virtual void on_change_in_memory() = 0;
   // Whether the scenario's process from which it descends has started again since.
   [[nodiscard]] virtual bool is_of_earlier_life(const Process& process) const = 0;
   // On a TCP port that other guests can reach.

@@ -43,6 +43,7 @@ Status SignalOwner::set_owner(const Process& setter, f_owner_ex owner) {
     return Errno{ESRCH};
   }
   owner_ = owner;
+  setter_origin_ = setter.origin;
   setter_uid_ = setter.credentials.uid;
   setter_effective_uid_ = setter.credentials.effective_uid;
   return {};
@@ -79,6 +80,7 @@ void SignalOwner::signal_owners(int chosen, int plain, int reason) {
         chosen >= kFirstRealtimeSignal && pending.queue().size() >= process->limits[RLIMIT_SIGPENDING].rlim_cur;
     const siginfo_t info =
         chosen == 0 || overflows ? make_signal_info(plain, SI_KERNEL) : make_readiness_info(chosen, reason, descriptor);
+    kernel_.processes().init->on_signal_sent(setter_origin_, *process, info.si_signo, /*is_to_itself=*/false);
     if (thread != nullptr) {
       send_signal(*thread, info);
     } else {

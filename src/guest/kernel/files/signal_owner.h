@@ -43,6 +43,7 @@ class SignalOwner final : public Waiter {
   [[nodiscard]] std::vector<Process*> processes_of(f_owner_ex owner) const;
 
   f_owner_ex owner_{F_OWNER_TID, 0};
+  uint32_t setter_origin_ = 0;
   uint32_t setter_uid_ = 0;
   uint32_t setter_effective_uid_ = 0;
   File& file_;

@@ -91,6 +91,7 @@ void hang_up_if_orphaned(ProcessTable& processes, const Process& child, const Pr
 void note_death_of_parent(Process& child, const Process& parent, const Thread* heir) {
   child.parent_thread = heir;
   if (child.parent_death_signal != 0 && !child.zombie()) {
+    child.signals_from_kin |= signal_bit(child.parent_death_signal);
     send_signal(child, make_signal_info(child.parent_death_signal, SI_USER, parent));
   }
 }

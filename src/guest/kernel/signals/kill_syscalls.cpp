@@ -63,7 +63,8 @@ Status signal_thread(Thread& caller, int pid, int tid, int signal, UserPtr<sigin
   const siginfo_t info = TRY(info_to_send(caller.process(), target->process(), signal, SI_TKILL, details));
   TRY(check_sending(caller.process(), target->process(), target->signals.pending, info));
   if (signal != 0) {
-    caller.kernel().processes().init->on_signal_sent(caller.process(), target->process(), signal);
+    caller.kernel().processes().init->on_signal_sent(caller.process().origin, target->process(), signal,
+                                                     &caller.process() == &target->process());
     send_signal(*target, info);
   }
   return {};
@@ -81,6 +82,9 @@ Status signal_process(Thread& caller, int pid, int signal, UserPtr<siginfo_t> de
 Status signal_each(Process& sender, const std::vector<Process*>& targets, int signal) {
   Status result = Errno{ESRCH};
   for (Process* target : targets) {
+    if (target == &sender && is_signal(signal)) {
+      sender.signals_from_kin |= signal_bit(signal);
+    }
     const Status sent = send_signal_as_user(sender, *target, signal);
     result = result ? result : sent;
   }
@@ -127,7 +131,7 @@ Status send_signal_as_user(Process& sender, Process& target, int signal, UserPtr
   const siginfo_t info = TRY(info_to_send(sender, target, signal, SI_USER, details));
   TRY(check_sending(sender, target, target.signals.pending, info));
   if (signal != 0) {
-    sender.kernel().processes().init->on_signal_sent(sender, target, signal);
+    sender.kernel().processes().init->on_signal_sent(sender.origin, target, signal, &sender == &target);
     send_signal(target, info);
   }
   return {};

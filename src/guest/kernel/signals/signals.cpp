@@ -113,6 +113,7 @@ void doom(Process& process, int status) {
   if (!process.exit_status) {
     process.exit_status = status;
     process.stopped = false;
+    process.kernel().processes().init->on_death(process, status);
     // The first of them to get the core ends them all, unless the disk holds one.
     std::ranges::for_each(process.threads(), &Thread::doom);
   }

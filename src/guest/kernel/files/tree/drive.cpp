@@ -4,6 +4,7 @@
 
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/process.h"
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/tree/pending_sync.h"
 #include "guest/kernel/files/tree/volume.h"
@@ -54,11 +55,11 @@ void Drive::note_change(Node& node, Node::Change change) {
   journal().note_attributes(node);
   journal_.note_change(kernel_.monotonic());
   write_back_.note_change();
-  if (change == Node::Change::kAny && volume_.will_lose_power()) {
+  if (change == Node::Change::kAny && guest::may_files_be_checked()) {
     while (!authors_in_journal_.empty() && journal_.has_committed(authors_in_journal_.begin()->first)) {
       authors_in_journal_.erase(authors_in_journal_.begin());
     }
-    note_author(authors_in_journal_[journal_.running()]);
+    note_author({&authors_in_journal_[journal_.running()]});
   }
   const Instant now = kernel_.now();
   if (change == Node::Change::kOnlyTimes &&
@@ -142,23 +143,18 @@ bool Drive::may_lose_bytes() const {
   return volume_.will_lose_power() || disk_.settings().failed_sync == scenario::Disk::FailedSync::kClean;
 }
 
-void Drive::note_author(Authors& authors) {
-  if (volume_.will_lose_power() && !kernel_.scheduler().idle()) {
+void Drive::note_author(std::initializer_list<guest::Authors*> lists) {
+  if (!kernel_.scheduler().idle() && guest::may_files_be_checked()) {
     const uint32_t process = kernel_.scheduler().current().process().origin;
-    authors.add(process, kernel_.now());
+    for (guest::Authors* authors : lists) {
+      authors->add(process, kernel_.now());
+    }
     authors_.add(process, kernel_.now());
   }
 }
 
-Authors Drive::authors_of_unsynced_changes() const {
-  Authors all;
-  for (const auto& [transaction, authors] : authors_in_journal_) {
-    all.add(journal_.has_committed(transaction) ? Authors{} : authors);
-  }
-  for (const RegularFile& file : unsynced_) {
-    all.add(file.unsynced_since() && !file.is_gone() ? file.authors() : Authors{});
-  }
-  return all;
+void Drive::note_loss(guest::Authors& authors) const {
+  kernel_.processes().init->on_changes_lost(std::exchange(authors, {}));
 }
 
 void Drive::lose_unsynced_changes() {
@@ -176,6 +172,9 @@ void Drive::lose_unsynced_changes() {
       commit.cover_early_writes(data, unused);
     }
     commit.finish();
+  }
+  for (auto& [transaction, authors] : std::exchange(authors_in_journal_, {})) {
+    journal_.has_committed(transaction) ? void() : note_loss(authors);
   }
   journal_.roll_back();
   while (!unsynced_.empty()) {

@@ -47,12 +47,11 @@ class Drive final {
   void note_unsynced(RegularFile& file) { unsynced_.push_back(file); }
   void lose_unsynced_changes();
 
-  // Adds whoever makes the present change, unless no power loss is to come.
-  void note_author(Authors& authors);
-  // Of all that the disk has got since it was empty, and of what a power loss would undo now.
-  [[nodiscard]] const Authors& authors() const { return authors_; }
-  [[nodiscard]] Authors authors_of_unsynced_changes() const;
-  void forget_authors() { authors_.clear(); }
+  // Adds whoever makes the present change to each of these.
+  void note_author(std::initializer_list<guest::Authors*> lists);
+  // Whatever changes a file, and is no program, must call this. It empties the list.
+  void note_loss(guest::Authors& authors) const;
+  void note_loss_of_all() { note_loss(authors_); }
 
  private:
   // For a sync that covers its own files already.
@@ -65,8 +64,8 @@ class Drive final {
   boost::intrusive::list<RegularFile, boost::intrusive::constant_time_size<false>> unsynced_;
   boost::intrusive::list<OrderedData, boost::intrusive::constant_time_size<false>> ordered_;
   Journal journal_;
-  Authors authors_;
-  std::map<Transaction, Authors> authors_in_journal_;  // Of more than times.
+  guest::Authors authors_;                                    // Since it was empty.
+  std::map<Transaction, guest::Authors> authors_in_journal_;  // Of more than times.
 };
 
 }  // namespace simclock::kernel

@@ -8,6 +8,7 @@
 
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/process.h"
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/tree/directory.h"
 #include "guest/kernel/files/tree/node_extras.h"
@@ -188,6 +189,8 @@ void Node::mark_modified(Change change) {
 void Node::mark_changed(Change change) {
   if (is_on_disk()) {
     drive().note_change(*this, change);
+  } else if ((type() == S_IFREG || type() == S_IFDIR) && facts_of(mount_).magic == TMPFS_MAGIC) {
+    volume_.kernel().processes().init->on_change_in_memory();
   }
   attributes_.changed = volume_.kernel().realtime();
   pristine_ = false;

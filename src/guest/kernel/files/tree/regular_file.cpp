@@ -538,10 +538,7 @@ void RegularFile::note_zeroing_at(uint64_t offset) {
 
 void RegularFile::note_age(uint64_t offset, uint64_t length) {
   if (is_on_disk()) {
-    if (volume().will_lose_power()) {
-      unsynced_since() ? void() : authors_.clear();
-      drive().note_author(authors_);
-    }
+    drive().note_author({&authors_, &unsaved_authors_});
     ages_.note_change(Pages::touched_by(offset, length), volume().kernel().monotonic());
     losses_.settle(*pages(), pages()->touched_by(offset, length));
     if (PageSet& failed = drive().disk().failed; failed.count() > 0) [[unlikely]] {
@@ -865,6 +862,11 @@ void RegularFile::finish_part(const FileSync& sync, FileRange part, bool saves_s
   }
   has_saved_bytes_ |= ages_.note_saved(sync.ages, pages_of(part));
   ordered_data_->note_saved(sync.ages, part);
+  // A deleted file has no ages, and may still come back.
+  if (!unsaved_authors_.empty() && !unsynced_since() && !is_gone() &&
+      drive().disk().failed.first_in(pages()->all()).empty()) {
+    unsaved_authors_.clear();
+  }
 }
 
 void RegularFile::finish_sync(const FileSync& sync) {
@@ -902,6 +904,7 @@ void RegularFile::lose_failed_pages(Pages among) {
       losses_.settle(own, lost);
       disk.failed.remove(lost);
       before_new_bytes(bytes.lower(), bytes.upper());
+      drive().note_loss(unsaved_authors_);
       undo_->put_back(contents_, bytes, std::bind_front(&SyncLosses::of, &losses_));
     }
   }
@@ -910,6 +913,7 @@ void RegularFile::lose_failed_pages(Pages among) {
 void RegularFile::flip(uint64_t offset, uint8_t bits) {
   before_new_bytes(offset, offset + 1);
   contents_.flip(offset, bits);
+  drive().note_loss(authors_);
   has_saved_bytes_ = true;
   if (undo_) {
     undo_->flip(offset, bits);
@@ -918,6 +922,7 @@ void RegularFile::flip(uint64_t offset, uint8_t bits) {
 
 void RegularFile::lose_unsynced_changes(const std::optional<guest::Tear>& tear) {
   unlink();
+  drive().note_loss(unsaved_authors_);
   std::optional<TornSectors> torn;
   if (tear) {
     torn.emplace(volume().scratch(), contents_, ages_.bytes() - (undo_ ? undo_->being_freed() : FileRanges{}),

@@ -6,13 +6,13 @@
 #include <memory>
 #include <optional>
 
+#include "guest/authors.h"
 #include "guest/disk_faults.h"
 #include "guest/kernel/files/disk/file_pages.h"
 #include "guest/kernel/files/disk/mapped_reads.h"
 #include "guest/kernel/files/disk/memory_pages.h"
 #include "guest/kernel/files/storage/contents.h"
 #include "guest/kernel/files/storage/undo_log.h"
-#include "guest/kernel/files/tree/authors.h"
 #include "guest/kernel/files/tree/change_ages.h"
 #include "guest/kernel/files/tree/file_claims.h"
 #include "guest/kernel/files/tree/file_sync.h"
@@ -117,8 +117,6 @@ class RegularFile
   [[nodiscard]] bool has_unsynced_changes() const { return is_linked(); }
   // By CLOCK_MONOTONIC, no unsynced byte is older. Nothing if there is none.
   [[nodiscard]] std::optional<Duration> unsynced_since() const { return ages_.oldest(); }
-  // Of its bytes, since all were last synced.
-  [[nodiscard]] const Authors& authors() const { return authors_; }
   // Null until it has been changed, and unless it is on the disk.
   [[nodiscard]] OrderedData* ordered_data() const { return ordered_data_.get(); }
   // What Linux would have to commit for an fdatasync that has begun.
@@ -203,7 +201,8 @@ class RegularFile
   PageSet presumed_;  // What the faults of thinned mappings have stood for: see PageTables.
   uint64_t changes_ = 0;
   ChangeAges ages_;
-  Authors authors_;
+  guest::Authors authors_;          // Of its bytes.
+  guest::Authors unsaved_authors_;  // Since the disk was last shown to have all of them.
   SyncLosses losses_;
   uint32_t mappings_ = 0;
   uint32_t writable_mappings_ = 0;

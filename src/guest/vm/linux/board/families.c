@@ -1,5 +1,6 @@
 // SPDX-License-Identifier: GPL-2.0
 // What init cannot see of the processes that it has started. A family is one of those, with all that descends from it.
+#include <linux/in.h>
 #include <linux/ptrace.h>
 #include <linux/sched/signal.h>
 
@@ -7,6 +8,50 @@
 
 void simclock_note_fork(struct task_struct* child) {
   child->thread.arch.family = is_global_init(current) ? child->tgid : current->thread.arch.family;
+  child->thread.arch.signals_from_kin = 0;
+}
+
+// It will be dropped, or will only stop the process.
+static bool goes_unfelt(struct task_struct* target, int signal) {
+  const __sighandler_t handler = target->sighand->action[signal - 1].sa.sa_handler;
+
+  return !sigismember(&target->blocked, signal) && !sigismember(&target->real_blocked, signal) &&
+         (handler == SIG_IGN || (handler == SIG_DFL && (sig_kernel_ignore(signal) || sig_kernel_stop(signal))));
+}
+
+void simclock_note_signal(int family, struct task_struct* target, int signal, bool is_to_itself) {
+  struct arch_thread* own = &target->group_leader->thread.arch;
+  const u8 number = signal;
+
+  if (!family || !own->family || (target->signal->flags & SIGNAL_GROUP_EXIT)) {
+    return;
+  }
+  if (family == own->family) {
+    own->signals_from_kin |= is_to_itself ? 0 : sigmask(signal);
+  } else if (!goes_unfelt(target, signal)) {
+    simclock_tell(SIMCLOCK_STRUCK, own->family, &number, 1);
+  }
+}
+
+void simclock_note_death(struct signal_struct* process) {
+  const struct task_struct* leader = pid_task(process->pids[PIDTYPE_TGID], PIDTYPE_TGID);
+  const s32 status = process->group_exit_code;
+  const u8 signal = status & 0x7f;
+
+  if (!leader || !leader->thread.arch.family) {
+    return;
+  }
+  if (leader->thread.arch.family == leader->tgid) {
+    simclock_tell(SIMCLOCK_DIED, leader->tgid, &status, sizeof(status));
+  } else if (signal && !(leader->thread.arch.signals_from_kin & sigmask(signal))) {
+    simclock_tell(SIMCLOCK_CHILD_KILLED, leader->thread.arch.family, &signal, 1);
+  }
+}
+
+void simclock_note_listener(u32 address) {
+  if (!ipv4_is_loopback(address)) {
+    simclock_tell(SIMCLOCK_LISTENS, current->thread.arch.family, NULL, 0);
+  }
 }
 
 void simclock_note_exit(void) {

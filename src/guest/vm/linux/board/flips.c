@@ -53,6 +53,7 @@ static int flip(struct inode* inode, u64 bit) {
     folio_unlock(cached);
     folio_put(cached);
   }
+  simclock_note_fate(inode, SIMCLOCK_FILE_DAMAGED);
   simclock_forget_all_code();
   return min(blocks, 0);
 }

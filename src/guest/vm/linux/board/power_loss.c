@@ -122,6 +122,13 @@ static void tell_files(const struct simclock_disk* disk) {
 void simclock_lose_power(void) {
   for (size_t number = 0; number < SIMCLOCK_MAX_DISKS; ++number) {
     if (simclock_disks[number].file_system) {
+      simclock_note_end_of_journal(simclock_disks[number].file_system->s_bdev);
+    }
+  }
+  // The worker answers only if it has writes to tear.
+  simclock_ask(SIMCLOCK_ADVANCE, time_travel_now(), NULL, 0);
+  for (size_t number = 0; number < SIMCLOCK_MAX_DISKS; ++number) {
+    if (simclock_disks[number].file_system) {
       tell_files(&simclock_disks[number]);
     }
   }

@@ -27,7 +27,12 @@ enum simclock_request_kind {
   SIMCLOCK_WRITER_ENDED,  // `time` is its pid. The payload is one byte, which is 1 if a signal has ended it.
   SIMCLOCK_CONTROL,       // From init.
   SIMCLOCK_ASSERTION,  // A write to /dev/antithesis. `time` has the writer's family above its pid. There is no reply.
-  // These two get no reply, and `time` is the pid of a process that init has started.
+  SIMCLOCK_CHANGE,     // The payload is a simclock_change. There is no reply.
+  // These get no reply, and `time` is the pid of a process that init has started.
+  SIMCLOCK_DIED,          // It is bound to exit, with the 32-bit status that is the payload.
+  SIMCLOCK_CHILD_KILLED,  // The payload of these two is one byte: a signal, as Services::on_child_killed has it,
+  SIMCLOCK_STRUCK,        // and as Services::on_signal_from_another has it.
+  SIMCLOCK_LISTENS,       // One of its family does, on a TCP port that other guests can reach.
   SIMCLOCK_FAMILY_ENDED,  // It has ended, and so has all that descends from it.
   SIMCLOCK_SIGNAL_SPENT,  // The payload is one byte: a signal from init, as Services::on_signal_spent has it.
   // A program is held up by pages that the host had dropped. It depends on real time. The reply is empty.
@@ -71,7 +76,8 @@ enum simclock_request_kind {
   // After SAVE. The payload lists simclock_buffers that are as at the last, in rising order. There is no reply.
   SIMCLOCK_UNCHANGED,
 
-  // After POWER_LOST, for each file in ext4's cache. These get no reply, and `time` is a sector's number in the file.
+  // After a second POWER_LOST, for each file in ext4's cache. These get no reply, and `time` is a sector's number in
+  // the file.
   SIMCLOCK_LAST_FILE,    // The payload is a simclock_last_file.
   SIMCLOCK_LAST_EXTENT,  // The payload is the simclock_sectors where it lies on the disk.
   SIMCLOCK_LAST_PAGE,    // The payload is a page that is dirty, or on its way to the disk.
@@ -85,6 +91,24 @@ struct simclock_writer {
   __u64 age_ns;
   __s32 family;       // The pid of the process that init started, and that it descends from.
   __s32 lineage[15];  // Its own pid, its parent's, and so on.
+};
+
+enum simclock_change_kind {
+  SIMCLOCK_BYTES_CHANGE,    // The family is about to change the file's bytes or size.
+  SIMCLOCK_NAMES_CHANGED,   // It has changed a folder, in `transaction`.
+  SIMCLOCK_MEMORY_CHANGED,  // Or anything in a tmpfs.
+  SIMCLOCK_FILE_LEAVES,     // The kernel forgets the file. What is unsaved of it shares the fate of `transaction`.
+  SIMCLOCK_UNSAVED_LOST,    // What is unsaved of the file may never be saved.
+  SIMCLOCK_FILE_DAMAGED,
+  SIMCLOCK_JOURNAL_ENDED,  // Nothing more is committed. Each file with anything unsaved has just been told of.
+};
+
+struct simclock_change {
+  __u32 kind;
+  __s32 family;
+  __u32 disk, inode, generation;
+  __u32 transaction, committed;
+  __u32 was_saved;  // The disk has all of the file's earlier changes, but for those that were told of as lost.
 };
 
 struct simclock_sectors {

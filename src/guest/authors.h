@@ -6,11 +6,19 @@
 #include <vector>
 
 #include "base/time.h"
+#include "guest/world.h"
 
-namespace simclock::kernel {
+namespace simclock::guest {
 
-// Which of the scenario's processes have made some changes to a disk, each with the instant of its first. A check must
-// learn if a power loss undoes those of a reporter.
+// A run that goes on from this one's state may add a check that reads files.
+inline bool may_files_be_checked() {
+  const scenario::Scenario& scenario = world().scenario();
+  return scenario.may_branch ||
+         std::ranges::count(scenario.checks, scenario::Check::Kind::kCommand, &scenario::Check::kind) > 0;
+}
+
+// Which of the scenario's processes have made some changes to files, each with the instant of its first. A check must
+// learn if its files lack those of a reporter.
 class Authors {
  public:
   void add(uint32_t process, Instant at) {
@@ -28,6 +36,7 @@ class Authors {
     }
   }
   void clear() { firsts_.clear(); }
+  [[nodiscard]] bool empty() const { return firsts_.empty(); }
 
   using Firsts = std::vector<std::pair<uint32_t, Instant>>;
   [[nodiscard]] Firsts::const_iterator begin() const { return firsts_.begin(); }
@@ -37,4 +46,4 @@ class Authors {
   Firsts firsts_;
 };
 
-}  // namespace simclock::kernel
+}  // namespace simclock::guest

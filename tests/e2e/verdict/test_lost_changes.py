@@ -1,0 +1,93 @@
+"""A check's command runs only on files that hold every change that its reporters have made."""
+
+import pytest
+
+from support.printing import shell
+from support.projects import add_image, both_kinds, project, service
+from support.verdicts import checked, finding
+
+pytestmark = pytest.mark.usefixtures("vm_kernel")
+LACKS = "inconclusive: sh on c had changed files"
+CHECK = {"command": "true"}
+
+
+def event(seconds, **keys):
+    return {"at": f"{round(seconds * 1000)}ms"} | keys
+
+
+def chore(seconds, script):
+    return event(seconds, exec="c", command=["sh", "-c", script], expect="any")
+
+
+def errors(seconds, length):
+    return event(seconds, guest="c", set={"disk": {"errors": "100%"}}, **{"for": f"{length}s"})
+
+
+def corruption(name):
+    return event(2, corrupt="c", files=name)
+
+
+KILL, REBOOT = event(6, kill="c"), event(1, kill="c", **{"for": "1s"})
+SYNCED = "echo fine >history; sync; "
+APPENDS = "echo fine >>history; %s sleep 2; sync"
+# The client's script, its events, and whether its files lose a change.
+FATES = {
+    "is cut by a reboot": (APPENDS % "", [REBOOT], True),
+    "is synced before a reboot": (APPENDS % "sync history .;", [REBOOT], False),
+    "outlasts a crash": (APPENDS % "", [event(1, crash="c", **{"for": "1s"})], False),
+    "is on a disk that is emptied": (APPENDS % "sync;", [event(1, kill="c"), event(2, start="c", disk="empty")], True),
+    "fails to be synced": (
+        SYNCED + "echo stale >>history",
+        [errors(1, 1), chore(1.5, "sync -d history"), chore(3, "sync history; sync"), KILL],
+        True,
+    ),
+    "is synced before the disk fails": (SYNCED + "true", [errors(1, 1), chore(1.5, "echo >log; sync"), KILL], False),
+    "is replaced by what is lost": (
+        SYNCED + "echo bad 1<>history",
+        [chore(1, "echo >new; mv new history"), event(2, kill="c")],
+        True,
+    ),
+    "is cut by what is lost": (
+        SYNCED + "echo bad >>history",
+        [chore(1, "truncate -s 2 history"), event(2, kill="c")],
+        True,
+    ),
+    "is replaced for good": (
+        SYNCED + "echo bad 1<>history",
+        [chore(1, "echo >new; mv new history; sync"), KILL],
+        False,
+    ),
+    "is followed by another's lost line": (SYNCED + "true", [chore(1, "echo more >>history"), KILL], False),
+    "is corrupted": (SYNCED + "true", [corruption("history")], True),
+    "lies beside a corrupted file": (SYNCED + "true", [chore(1, "echo data >store; sync"), corruption("store")], False),
+}
+
+
+@both_kinds
+@pytest.mark.parametrize("fate", FATES)
+def test_a_change_that_no_program_has_replaced_must_be_in_the_results(simclock, kind, fate):
+    script, events, is_lost = FATES[fate]
+    client = shell(script + "; echo over", kind=kind, done="^over$", disk={"failed_sync": "clean"})
+    assert finding(simclock, checked({"c": client}, *events, check=CHECK)).startswith(LACKS if is_lost else "passed")
+
+
+@both_kinds
+def test_disk_errors_take_a_change_with_no_kill(simclock, kind):
+    """A VM's journal aborts, and a process guest's failed page leaves the cache."""
+    client = shell(SYNCED + "echo stale >>history", kind=kind, disk={"failed_sync": "clean"})
+    evict = chore(3, "dd if=history iflag=nocache count=0; cat history")
+    scenario = checked({"c": client}, errors(1, 1), chore(1.5, "touch log; sync"), evict, check=CHECK)
+    assert finding(simclock, scenario, out=simclock.folder / "out").startswith(LACKS)
+    assert b"stale" not in (simclock.folder / "out/guests/c/files/history").read_bytes()
+
+
+@both_kinds
+@pytest.mark.parametrize("fault", ["kill", "crash"])
+@pytest.mark.parametrize("folder", ["/scratch", "/"])
+def test_a_history_in_memory_does_not_outlast_its_container(simclock, kind, fault, folder):
+    add_image(simclock, "box")
+    client = service("echo fine >>/scratch/history; sleep 2; echo over", tmpfs=["/scratch"], working_dir=folder)
+    whole = project({"c": client | {"x-simclock": {"done": "over"}}}, kind)
+    settings = checked({}, event(1, **{fault: "c", "for": "1s"}), check=CHECK)
+    whole["x-simclock"] = settings | {"guests": whole["x-simclock"]["guests"]}
+    assert finding(simclock, whole, images="images").startswith(LACKS if folder == "/scratch" else "passed")
