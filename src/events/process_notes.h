@@ -36,7 +36,7 @@ struct StageNote {
     kDied,         // Of itself, and before any `stop`. Another note follows once its disk has let it go.
     kChildKilled,  // See Services::on_child_killed.
     kListens,      // For the first time in this life.
-    kUnready,      // It has begun, and its guest has yet to meet its `ready`.
+    kUnready,      // Its guest's `ready` has been looked for in vain.
     kReady,
   };
   uint32_t process = 0;

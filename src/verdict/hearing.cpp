@@ -50,6 +50,12 @@ Hearing::Hearing(const records::SavedRun& run, const scenario::Scenario& scenari
     career.note_end_of_run(run.manifest.limit());
   }
   read_done_lines();
+  for (scenario::SignId id = 0; id < scenario.signs.size(); ++id) {
+    const scenario::Sign& sign = scenario.signs[id];
+    if (sign.kind == scenario::Sign::Kind::kReady && sign.watch != scenario::Sign::kNoWatch) {
+      ready_lines_[sign.guest] = id;
+    }
+  }
 }
 
 void Hearing::read_done_lines() {
@@ -95,6 +101,15 @@ Career Hearing::career_of(ProcessId id) const {
   return found == careers_.end() ? Career{} : found->second;
 }
 
+const events::Decisions& Hearing::decisions() const {
+  return decisions_ ? *decisions_ : decisions_.emplace(decisions_of(run_));
+}
+
+bool Hearing::lacks_ready_line(GuestId guest) const {
+  const auto sign = ready_lines_.find(guest);
+  return sign != ready_lines_.end() && decisions().instant_of_sign(sign->second) == kNever;
+}
+
 // Each guest that an `exec` may pick has a process for it.
 bool Hearing::went_to_another(ProcessId id) const {
   if (id.process == events::kUnknownProcess || careers_.contains(id) ||
@@ -108,9 +123,8 @@ bool Hearing::went_to_another(ProcessId id) const {
     if (event.pick == scenario::kNoPick) {
       return true;
     }
-    const events::Decisions& decisions = decisions_ ? *decisions_ : decisions_.emplace(decisions_of(run_));
-    return !decisions.guest_of(event.pick) || decisions.is_called_off(event.pick) ||
-           decisions.hits(event.pick, id.guest);
+    return !decisions().guest_of(event.pick) || decisions().is_called_off(event.pick) ||
+           decisions().hits(event.pick, id.guest);
   });
 }
 
@@ -205,20 +219,25 @@ std::optional<std::string> Hearing::find_unheard(const scenario::Cast& cast) con
            (others > 0 ? fmt::format(". Other processes that the check did not hear: {}", others) : "");
   }
   for (const ProcessId id : cast.servers) {
-    if (const char* fault = what_is_wrong_with_server(career_of(id)); fault != nullptr && !went_to_another(id)) {
+    if (const char* fault = what_is_wrong_with_server(id); fault != nullptr && !went_to_another(id)) {
       return fmt::format("the server {} {}. If the check does not need it, give it `expect: any`", describe(id), fault);
     }
   }
   return std::nullopt;
 }
 
-const char* Hearing::what_is_wrong_with_server(const Career& career) {
-  return career.lives() == 0 ? "never started"
-         : career.is_down()  ? "had ended of itself, and was down at the end"
-         : career.may_fail_at_each_start()
-             ? "had ended of itself, and did not run long enough after that to count as back"
-         : career.was_never_ready() ? "never got ready"
-                                    : nullptr;
+const char* Hearing::what_is_wrong_with_server(ProcessId id) const {
+  const Career career = career_of(id);
+  if (career.lives() == 0) {
+    return "never started";
+  }
+  if (career.is_down()) {
+    return "had ended of itself, and was down at the end";
+  }
+  if (career.may_fail_at_each_start()) {
+    return "had ended of itself, and did not run long enough after that to count as back";
+  }
+  return career.was_never_ready() || lacks_ready_line(id.guest) ? "never got ready" : nullptr;
 }
 
 }  // namespace simclock::verdict

@@ -37,16 +37,19 @@ class Hearing {
   void read_done_lines();
   [[nodiscard]] const scenario::Process& spec_of(scenario::ProcessId id) const;
   [[nodiscard]] Career career_of(scenario::ProcessId id) const;
+  [[nodiscard]] const events::Decisions& decisions() const;
+  [[nodiscard]] bool lacks_ready_line(GuestId guest) const;
   [[nodiscard]] bool went_to_another(scenario::ProcessId id) const;
   [[nodiscard]] std::string describe(scenario::ProcessId id) const;
   [[nodiscard]] static const char* ending_of(const Career& career);
   [[nodiscard]] std::string explain_reporter(scenario::ProcessId id) const;
   // Null if nothing is.
-  [[nodiscard]] static const char* what_is_wrong_with_server(const Career& career);
+  [[nodiscard]] const char* what_is_wrong_with_server(scenario::ProcessId id) const;
 
   const records::SavedRun& run_;
   const scenario::Scenario& scenario_;
   std::map<scenario::ProcessId, Career> careers_;       // Of those that have begun, or were kept from that.
+  std::map<GuestId, scenario::SignId> ready_lines_;     // Of the guests whose `ready` is a line.
   mutable std::optional<events::Decisions> decisions_;  // They take another pass over the output.
 };
 

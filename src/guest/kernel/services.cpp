@@ -281,7 +281,9 @@ void Services::on_changes_lost(const guest::Authors& authors) {
 
 bool Services::may_report(size_t process) const {
   const scenario::Process& spec = spec_of(process);
-  return is_program(process) && (spec.expect.kind != scenario::Expectation::Kind::kRunning || !spec.done.empty());
+  const bool is_chore = spec.role == Role::kExec && spec.expect.kind == scenario::Expectation::Kind::kAny;
+  const bool is_server = spec.expect.kind == scenario::Expectation::Kind::kRunning;
+  return is_program(process) && (!(is_chore || is_server) || !spec.done.empty());
 }
 
 void Services::on_change_in_memory(size_t process) {
@@ -403,8 +405,8 @@ void Services::start(size_t process) {
   if (is_program(process)) {
     note_stage(process, Stage::kBegun);
   }
-  if (is_run(process) && awaits_readiness()) {
-    note_stage(process, Stage::kUnready);
+  if (is_run(process) && init_.spec().readiness.port != 0) {
+    note_unready();
   }
   if (scenario::starts_as_container(init_.spec(), process)) {
     on_changes_lost(std::exchange(authors_in_memory_, {}));
@@ -624,8 +626,18 @@ void Services::on_carrier_end(size_t process, int status) {
   }
 }
 
-bool Services::awaits_readiness() const {
-  return (check_ || init_.spec().readiness.port != 0) && !signs_given_[static_cast<size_t>(Sign::kReady)];
+void Services::note_unready() {
+  if (!signs_given_[static_cast<size_t>(Sign::kReady)] && !std::exchange(is_unready_, true)) {
+    note_stage_of_each_run(Stage::kUnready);
+  }
+}
+
+void Services::note_stage_of_each_run(Stage stage) {
+  for (size_t process = 0; process < services_.size(); ++process) {
+    if (is_run(process)) {
+      note_stage(process, stage);
+    }
+  }
 }
 
 void Services::schedule_check() {
@@ -646,6 +658,7 @@ void Services::on_check_end(int status) {
   if (status == 0) {
     return give(Sign::kReady);
   }
+  note_unready();
   if (check.started_at >= checking_since_ + readiness.start_period && ++failed_checks_ == readiness.retries) {
     give(Sign::kChecked);
     if (readiness.is_needed) {
@@ -670,10 +683,8 @@ void Services::on_family_listening(size_t process) {
 }
 
 void Services::give(Sign sign) {
-  if (sign == Sign::kReady && awaits_readiness()) {
-    for (size_t process = 0; process < services_.size(); ++process) {
-      is_run(process) ? note_stage(process, Stage::kReady) : void();
-    }
+  if (sign == Sign::kReady && std::exchange(is_unready_, false)) {
+    note_stage_of_each_run(Stage::kReady);
   }
   const bool is_awaited =
       sign == Sign::kEnded || sign == Sign::kChecked ? init_.spec().is_optional : init_.spec().gives_signs;

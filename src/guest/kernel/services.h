@@ -181,7 +181,9 @@ class Services {
   // Nothing if the scenario allows its death.
   [[nodiscard]] std::optional<std::string> objection_to_death(size_t process) const;
   void on_program_exit(size_t process);
-  [[nodiscard]] bool awaits_readiness() const;
+  // Its port is awaited, or a try of its command has failed.
+  void note_unready();
+  void note_stage_of_each_run(events::StageNote::Stage stage);
   void on_last_exit(size_t process);
   void schedule_check();
   void on_check_end(int status);
@@ -210,6 +212,7 @@ class Services {
   bool is_powered_ = false;
   bool is_held_ = false;  // By its `after`.
   bool has_settled_ = false;
+  bool is_unready_ = false;
   bool has_one_died_ = false;  // Of a signal, since the power came on.
   std::array<bool, events::kSignNotes.size()> signs_given_{};
 };

@@ -112,6 +112,7 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
     }
     report_ = report();
     is_over_ = true;
+    is_synced_ = false;
     FileIntake& intake = intake_.emplace(files);
     if (board_) {
       attempt_export(intake, [&] {
@@ -121,7 +122,7 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
     }
     if (!intake.has_all()) {
       // The records have ended, so no check can learn of it.
-      if (has_lost_changes_unnoted_ || authorship_.may_have_unsaved()) {
+      if (is_read_by_a_command() && (has_lost_changes_unnoted_ || (!is_synced_ && authorship_.may_have_unsaved()))) {
         report_.unmet_expectations.emplace_back(
             "its files had to be read from its disk, which may lack changes that a check's command needs");
       }
@@ -155,6 +156,12 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
   };
 
   [[nodiscard]] bool is_charged_for_computing() const { return spec().cpu.model == scenario::Cpu::Model::kModelled; }
+  [[nodiscard]] bool is_read_by_a_command() const {
+    return std::ranges::any_of(guest::world().scenario().checks, [this](const scenario::Check& check) {
+      return check.kind == scenario::Check::Kind::kCommand &&
+             (check.from.empty() || std::ranges::count(check.from, id_) > 0);
+    });
+  }
   [[nodiscard]] bool has_packet_to_take() const { return !ring_.empty() && board_->takes_packets(); }
   [[nodiscard]] bool has_order_to_give() const { return !orders_.empty() && unobeyed_ < SIMCLOCK_MAX_ORDERS; }
   [[nodiscard]] bool has_open_orders() const { return !orders_.empty() || unobeyed_ > 0; }

@@ -143,7 +143,7 @@ bool leaves_decisions(const Scenario& scenario) { return !scenario.picks.empty()
 }  // namespace
 
 events::Decisions decisions_of(const SavedRun& run) {
-  return HistoryReader(run.scenario).read(run, leaves_decisions(run.scenario)).decisions;
+  return HistoryReader(run.scenario).read(run, leaves_decisions(run.scenario) || !run.scenario.signs.empty()).decisions;
 }
 
 History history_of(const SavedRun& run) {

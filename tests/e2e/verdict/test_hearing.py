@@ -220,6 +220,9 @@ SERVERS = {
     ),
     "never listens": ("sleep 99", {"ready": {"listens": 80}}, [], "never got ready"),
     "never passes its probe": ("sleep 99", {"ready": {"command": "false"}}, [], "never got ready"),
+    "never says that it is ready": ("echo loading; sleep 99", {"ready": {"prints": "^up"}}, [], "never got ready"),
+    "says that it is ready": ("echo up; sleep 99", {"ready": {"prints": "^up"}}, [], None),
+    "has not been probed yet": ("sleep 99", {"ready": {"command": "false", "every": "30s"}}, [], None),
     "gets ready": (LISTENS % 99, {"ready": {"listens": 80}}, [at(2, "kill", 1)], None),
     "passes its probe": ("sleep 99", {"ready": {"command": "true"}}, [], None),
 }

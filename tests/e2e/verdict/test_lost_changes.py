@@ -91,3 +91,16 @@ def test_a_history_in_memory_does_not_outlast_its_container(simclock, kind, faul
     settings = checked({}, event(1, **{fault: "c", "for": "1s"}), check=CHECK)
     whole["x-simclock"] = settings | {"guests": whole["x-simclock"]["guests"]}
     assert finding(simclock, whole, images="images").startswith(LACKS if folder == "/scratch" else "passed")
+
+
+@pytest.mark.parametrize("broken", ["disk", "data"])
+def test_a_vms_sound_disk_keeps_a_history_while_another_is_read_by_a_second_boot(simclock, broken):
+    history, store = ("/data/history", "store") if broken == "disk" else ("history", "/data/store")
+    client = shell(f"sleep 4; echo fine >{history}", kind="vm", disks={"data": {"at": "/data"}})
+    client["mounts"] = {"/data": {"volume": "data"}}
+    fault = errors(1, 1) | ({} if broken == "disk" else {"set": {"disks": {"data": {"errors": "100%"}}}})
+    events = chore(0.5, f"echo 1 >{store}; sync; sleep 1; mv {store} {store}2; sync"), fault
+    assert finding(simclock, checked({"c": client}, *events, check=CHECK), out=simclock.folder / "out").startswith(
+        "passed"
+    )
+    assert [each.read_text() for each in (simclock.folder / "out/guests/c/files").rglob("history")] == ["fine\n"]

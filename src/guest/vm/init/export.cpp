@@ -197,6 +197,7 @@ class TreeExport {
       try {
         export_entry(level, name);
       } catch (const std::system_error& error) {
+        save_for_another_boot();
         notify({Kind::kFileLost, level.depth, static_cast<uint64_t>(error.code().value())}, as_view(name));
       }
     }
@@ -283,6 +284,11 @@ std::set<ino_t> changed_linked_files() {
     }
   }
   return inodes;
+}
+
+void save_for_another_boot() {
+  sync();
+  notify({Kind::kSynced});
 }
 
 void export_files(const FileDescriptor& staging, const scenario::Guest& guest) {

@@ -52,5 +52,7 @@ std::set<ino_t> changed_linked_files();
 void change_image(const BootPlan& plan);
 void write_kept_sectors(const scenario::Guest& guest);
 void export_files(const FileDescriptor& staging, const scenario::Guest& guest);
+// What that cannot read is left to a boot that sees only the disks.
+void save_for_another_boot();
 
 }  // namespace simclock::vm

@@ -41,7 +41,12 @@ void run() {
     notify({InitNotice::Kind::kReady});
     supervise(plan, staging);
   }
-  export_files(staging, plan.guest);
+  try {
+    export_files(staging, plan.guest);
+  } catch (const std::exception&) {
+    save_for_another_boot();
+    throw;
+  }
 }
 
 }  // namespace

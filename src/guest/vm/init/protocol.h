@@ -95,7 +95,7 @@ struct InitNotice {
     kObeyed,        // One order.
     kFlipped,       // `value` is the bit's number, and the bytes are its file's path.
     kCorrupted,     // One `corrupt` event is over.
-    kSynced,        // The kept sectors are, or the change of image is.
+    kSynced,        // The kept sectors, the change of image, or what an export leaves to another boot.
     kAllKilled,     // At the end of the run.
     kTrouble,       // The bytes say why init cannot go on.
     kFileBegin,     // `index` is the depth, `value` the mode, and the bytes are its name in its folder.
