@@ -84,7 +84,8 @@ void copy_first_contents(const scenario::Layout& layout, const std::string& path
   }
   const scenario::Area& area = layout.area_at(path);
   throw std::runtime_error(area.disk == 0 ? "its `files` do not fit in its `disk.size`"
-                                          : "the files that " + path + " begins with do not fit in its `size`");
+                                          : "the files that " + path + " begins with do not fit in the `size` of " +
+                                                (area.disk ? "their disk" : "their tmpfs"));
 }
 
 }  // namespace simclock::vm
