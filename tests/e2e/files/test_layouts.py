@@ -64,6 +64,13 @@ def test_a_mount_inside_a_disk_lies_on_it_and_outlasts_a_rename_above_it(simcloc
 
 
 @both_kinds
+def test_the_results_have_no_folder_that_only_leads_to_a_volumes_disk(simclock, kind):
+    keys = {"mounts": {"/work/way/db": {"volume": "db"}}, "disks": {"db": {"at": "/work/way/db"}}}
+    run = simclock.run(scenario_of(":", [], kind, image=busybox_image(simclock), workdir="/work", **keys))
+    assert [path.name for path in run.files("a").iterdir()] == ["simclock-volume.db"]
+
+
+@both_kinds
 def test_a_disk_begins_with_an_images_owners_and_links_each_time(simclock, kind):
     second_name = member("db/two", tarfile.LNKTYPE, 0o600, (70, 71), "db/one")
     members = [folder("db", 0o700, (70, 71)), file("db/one", "old\n", 0o600, (70, 71)), second_name]

@@ -101,6 +101,7 @@ class TreeExport {
  public:
   // A mount that is not the working folder's, though it may lie in that.
   void leave_out(const std::string& path) {
+    paths_left_out_.push_back(path);
     if (struct stat status{}; lstat(path.c_str(), &status) == 0) {
       left_out_.emplace(status.st_dev, status.st_ino);
     }
@@ -139,7 +140,10 @@ class TreeExport {
     }
     for (fs::path& disk : disks_) {
       const fs::path top = (fs::path(root + path.string()) / "").parent_path();
-      disk = scenario::is_within(disk, top) ? disk.lexically_relative(top) : "";
+      const bool is_left_out = std::ranges::any_of(paths_left_out_, [&](const fs::path& each) {
+        return scenario::is_within(disk, each) && !scenario::is_within(top, each);
+      });
+      disk = scenario::is_within(disk, top) && !is_left_out ? disk.lexically_relative(top) : "";
       for (fs::path way = disk; !way.empty(); way = way.parent_path()) {
         links_[way.parent_path()].insert(way.filename());
       }
@@ -264,6 +268,7 @@ class TreeExport {
   FileDescriptor top_;
   FileDescriptor changes_;  // In the upper layer, the last level that has only changes.
   std::set<std::pair<dev_t, ino_t>> left_out_;
+  std::vector<fs::path> paths_left_out_;
   NamesByFolder links_;
   std::vector<fs::path> disks_;  // From the top, once that is known.
   std::deque<Level> levels_;
