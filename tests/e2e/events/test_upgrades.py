@@ -214,7 +214,39 @@ def test_the_results_have_both_names_of_an_edited_file_whatever_other_folders_ar
         file("app/conf", "old\n"),
         hard_link("usr/etc/conf", "app/conf"),
     ]
-    db = shell("echo new >>/app/conf; echo more >/etc/extra", kind, image=busybox_image(simclock, *members))
+    db = shell("echo new >>/app/conf; echo more >/etc/extra; sync", kind, image=busybox_image(simclock, *members))
     files = simclock.run({"duration": "1s", "guests": {"db": db}}).files("db")
     kept = {str(path.relative_to(files)): path.read_text() for path in files.rglob("*") if path.is_file()}
     assert kept == {"app/conf": "old\nnew\n", "usr/etc/conf": "old\nnew\n", "etc/extra": "more\n"}
+
+
+@BOTH_KINDS
+def test_a_volume_keeps_its_moved_folders_and_its_links_under_a_new_image(simclock, kind):
+    def members(text):
+        files = [file(name, text) for name in ["data/seed/rows", "data/one", "data/opened"]]
+        links = [hard_link(name, "data/one") for name in ["data/two", "outside"]]
+        return [folder("data"), folder("data/seed"), *files, *links, file(f"data/only-{text}")]
+
+    first = "cd /data; mv seed moved; printf 3 >>one; : >>opened; sync"
+    then = "cd /data; printf 4 >>two; echo $(ls) $(cat moved/rows one two opened)"
+    run = across_an_upgrade(simclock, kind, first, then, members("1"), members("2"), mounts={"/data": {"volume": "v"}})
+    assert run.stdout("db") == "moved one only-1 opened two 11341341\n"
+
+
+def test_a_vm_says_so_if_its_disk_cannot_hold_a_moved_folder(simclock):
+    old = busybox_image(simclock, folder("seed"), file("seed/rows", "1" * (16 << 20)))
+    db = shell("mv seed data; cat /dev/zero >fill; sync; sleep 99", "vm", image=old, disk={"size": "128MiB"})
+    events = [{"at": "1s", "kill": "db", "for": "10ms", "image": busybox_image(simclock)}]
+    run = simclock.run({"duration": "2s", "guests": {"db": db}, "events": events}, status=1)
+    assert "its `disk.size` has no room for the files that it keeps under the new `image`" in run.said
+
+
+@BOTH_KINDS
+def test_a_removed_name_stays_removed_through_an_image_that_lacks_it(simclock, kind):
+    (simclock.folder / "sent").write_text("")
+    old, new = busybox_image(simclock, file("t/given")), busybox_image(simclock, file("t/sent"), file("t/other"))
+    script = "echo $(ls); if [ -e given ]; then rm given sent; sync; else : >given; fi; sleep 99"
+    db = shell(script, kind, image=old, workdir="/t", files=["sent"], expect="running")
+    events = [{"at": at, "kill": "db", "for": "10ms", "image": each} for at, each in [("1s", new), ("2s", old)]]
+    run = simclock.run({"duration": "3s", "guests": {"db": db}, "events": events})
+    assert run.stdout("db") == "given sent\nother\n\n"

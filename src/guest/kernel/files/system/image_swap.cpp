@@ -97,10 +97,22 @@ class ImageSwap {
     }
   }
 
+  // Those of the scenario's leave no trace as they are removed, unless the image has their names too.
+  void hide_removed_files(const Folder& folder) const {
+    const std::string prefix = folder.old_place.text() + "/";
+    for (auto each = laid_over_.lower_bound(prefix); each != laid_over_.end() && each->starts_with(prefix); ++each) {
+      if (const std::string name = each->substr(prefix.size());
+          name.find('/') == std::string::npos && !folder.node->entry(name)) {
+        folder.node->hide_if_absent(name);
+      }
+    }
+  }
+
   void sort_entries(Folder& folder) {
     if (!folder.shows_old_place) {
       stand_alone(folder);
     }
+    hide_removed_files(folder);
     for (const auto& [name, node] : folder.node->loaded_entries()) {
       const HostPath old_place = folder.old_place / name;
       if (!node || node->mount() != root_.mount() || staying_.contains(node.get()) ||

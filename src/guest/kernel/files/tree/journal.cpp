@@ -18,15 +18,17 @@ std::optional<Duration> Journal::oldest_change() const {
   return first_changes_.empty() ? std::nullopt : std::optional(first_changes_.begin()->second);
 }
 
-void Journal::note_entry(StoredDirectory& folder, std::string_view name, std::shared_ptr<Node> before) {
+void Journal::note_entry(StoredDirectory& folder, std::string_view name, std::shared_ptr<Node> before,
+                         bool was_hidden) {
   if (folder.is_at_risk() && entries_since_mark_.emplace(&folder, name).second) {
-    changes_.emplace_back(EntryChange{folder.shared_as<StoredDirectory>(), std::string(name), std::move(before)});
+    changes_.emplace_back(
+        EntryChange{folder.shared_as<StoredDirectory>(), std::string(name), std::move(before), was_hidden});
     sweep_if_long();
   }
 }
 
 bool Journal::is_spent(const EntryChange& change) {
-  return !change.before && !change.folder->loaded_entries().contains(change.name) &&
+  return !change.before && !change.was_hidden && !change.folder->loaded_entries().contains(change.name) &&
          entries_since_mark_.erase({change.folder.get(), change.name}) > 0;
 }
 
@@ -90,7 +92,12 @@ void Journal::commit(Position until) {
   }
 }
 
-void Journal::undo(const EntryChange& change) { change.folder->set_entry(change.name, change.before); }
+void Journal::undo(const EntryChange& change) {
+  change.folder->set_entry(change.name, change.before);
+  if (change.was_hidden) {
+    change.folder->hide_if_absent(change.name);
+  }
+}
 
 void Journal::undo(const AttributeChange& change) {
   if (const std::shared_ptr<Node> node = change.node.lock()) {

@@ -34,7 +34,7 @@ class Journal {
   void note_change(Duration now) { first_changes_.try_emplace(running_, now); }
   [[nodiscard]] std::optional<Duration> oldest_change() const;
 
-  void note_entry(StoredDirectory& folder, std::string_view name, std::shared_ptr<Node> before);
+  void note_entry(StoredDirectory& folder, std::string_view name, std::shared_ptr<Node> before, bool was_hidden);
   // Call these two before the change.
   void note_attributes(Node& node);
   void note_extended_attribute(Node& node, const std::string& name);
@@ -57,6 +57,7 @@ class Journal {
     std::shared_ptr<StoredDirectory> folder;
     std::string name;
     std::shared_ptr<Node> before;
+    bool was_hidden = false;  // The image that had it may be an earlier one, and come back.
   };
   struct AttributeChange {
     std::weak_ptr<Node> node;

@@ -80,6 +80,7 @@ Status take_room(const Place& place, Node& node) {
 
 void set_name(const Place& place, const std::shared_ptr<Node>& node) {
   auto& folder = static_cast<StoredDirectory&>(*place.folder);
+  const bool was_hidden = !place.node && folder.loaded_entries().contains(place.name);
   const std::shared_ptr<Node> before = folder.set_entry(place.name, node);
   folder.mark_modified();
   for (Node* changed : {before.get(), node.get()}) {
@@ -87,7 +88,7 @@ void set_name(const Place& place, const std::shared_ptr<Node>& node) {
       changed->mark_changed();
     }
   }
-  folder.drive().journal().note_entry(folder, place.name, before);
+  folder.drive().journal().note_entry(folder, place.name, before, was_hidden);
 }
 
 void tell_folder(const Place& place, const Node& node, uint32_t event, uint32_t cookie = 0) {
