@@ -314,6 +314,7 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
 
   // It takes none of the run's time.
   void boot_for_chore(BootPurpose purpose, std::string kept_sectors = {}) {
+    const Doing doing(Task::kHostFiles);  // With many files it takes long, and no program is stuck.
     scenario::Guest timed = spec();
     timed.clock.offset = settings_.clock.offset + guest::kUptimeAtStart + (now_ - kStart);
     is_synced_ = false;

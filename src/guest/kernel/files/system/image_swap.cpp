@@ -54,8 +54,8 @@ class ImageSwap {
   void run(const HostPath& image) {
     load_other_names_of_changes(root_);
     folders_.push_back({root_.shared_as<StoredDirectory>(), *root_.lower_layer_if_any(), image, true});
-    for (size_t next = 0; next < folders_.size(); ++next) {
-      sort_entries(folders_[next]);
+    for (size_t next = 0; next < folders_.size();) {
+      sort_entries(folders_[next++]);  // It adds more.
     }
     for (const auto& [node, is_in_place] : own_) {
       node->make_own();
@@ -64,9 +64,7 @@ class ImageSwap {
         node->renumber(root_.volume().next_inode_number());
       }
     }
-    for (auto each = folders_.rbegin(); each != folders_.rend(); ++each) {
-      give_back(*each);
-    }
+    std::for_each(folders_.rbegin(), folders_.rend(), give_back);
     recount_links();
     for (const auto& [path, change] : access_changes_) {
       apply(path, change, image);
@@ -148,7 +146,7 @@ class ImageSwap {
     }
   }
 
-  void give_back(const Folder& folder) {
+  static void give_back(const Folder& folder) {
     for (const std::string& name : folder.given_names) {
       Node& node = *folder.node->loaded_entries().at(name);
       const bool can_go = !node.is_folder() || (typeid(node) == typeid(HostDirectory) &&
