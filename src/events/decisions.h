@@ -42,6 +42,10 @@ inline constexpr std::string_view kFlipNote = "flipped: ";
 // One of these, and its wildcard, ends each `corrupt`.
 inline constexpr std::string_view kHitNote = "corrupted: ";
 inline constexpr std::string_view kMissNote = "missed: ";
+// The `corrupt` that is under way has done damage, which counts only once a program has read some of it.
+inline constexpr std::string_view kDamageNote = "damage";
+// One has. The damage's number follows, counted from 0 among the guest's.
+inline constexpr std::string_view kDamageReadNote = "damage read: ";
 
 // From a sign to the cue that it completes. With a window, a packet that is due at a worker's very horizon is handed
 // over early, and what happens at that instant must be known by then.

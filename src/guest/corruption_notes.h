@@ -1,34 +1,53 @@
 #pragma once
 
-#include <fmt/format.h>
-
+#include <cstdint>
 #include <functional>
-#include <string>
+#include <map>
 #include <string_view>
+#include <tuple>
 #include <utility>
 
-#include "events/decisions.h"
 #include "scenario/scenario.h"
 
 namespace simclock::guest {
 
-// Tells the records what a guest's `corrupt` events have hit, one event after another.
+// Tells the records what a guest's `corrupt` events have hit, one event after another, and when a program first reads
+// a byte that one of them has damaged. A store that never meets the damage has passed no test of it.
 class CorruptionNotes {
  public:
+  // Bytes of a file. No other file of that disk ever has its number, unless the disk is emptied.
+  struct Place {
+    uint64_t disk = 0;
+    uint64_t file = 0;
+    uint64_t offset = 0;
+    uint64_t length = 1;
+  };
+
   explicit CorruptionNotes(std::function<void(std::string_view)> note) : note_(std::move(note)) {}
 
-  void on_flip(std::string_view path, uint64_t bit) {
-    has_hit_ = true;
-    note_(fmt::format("{}{} {}", events::kFlipNote, bit, path));
-  }
+  // Call both for each flip.
+  void watch(Place byte);
+  void on_flip(std::string_view path, uint64_t bit);
   [[nodiscard]] bool has_hit() const { return has_hit_; }
-  void on_end(const scenario::Corruption& corruption) {
-    note_(fmt::format("{}{}", std::exchange(has_hit_, false) ? events::kHitNote : events::kMissNote, corruption.files));
-  }
+  void on_end(const scenario::Corruption& corruption);
+
+  void on_read(Place place);
+  void on_overwrite(Place place);
+  void on_emptied(uint64_t disk);
+  // Only of events none of whose damage has been read.
+  [[nodiscard]] bool has_unread() const { return !unread_.empty(); }
+  [[nodiscard]] bool has_unread_in(Place place) const;
 
  private:
+  using Byte = std::tuple<uint64_t, uint64_t, uint64_t>;
+  static Byte first_of(Place place) { return {place.disk, place.file, place.offset}; }
+  static Byte end_of(Place place) { return {place.disk, place.file, place.offset + place.length}; }
+
   std::function<void(std::string_view)> note_;
   bool has_hit_ = false;
+  bool has_watched_ = false;
+  uint32_t damages_ = 0;
+  std::multimap<Byte, uint32_t> unread_;  // Each with its damage's number.
 };
 
 }  // namespace simclock::guest

@@ -44,7 +44,13 @@ class CorruptibleFiles {
     uint64_t length = 0;
   };
 
-  // Flips the event's bits, each at an even chance among all that the matching files hold.
+  struct Data {
+    std::pair<uint64_t, uint64_t> file;  // The same for all its names.
+    std::vector<Run> runs;
+  };
+
+  // Flips the event's bits, each at an even chance among all that the matching files hold. A file that matches by
+  // several names goes by the first.
   void corrupt(const scenario::Corruption& corruption, const std::string& guest) {
     struct Place {
       uint64_t first_bit;
@@ -53,9 +59,14 @@ class CorruptibleFiles {
     };
     const std::vector<std::string> paths = matching(corruption.files);
     std::vector<Place> places;
+    std::set<std::pair<uint64_t, uint64_t>> files;
     uint64_t bits = 0;
     for (const std::string& path : paths) {
-      for (const Run& run : data_in(path)) {
+      const Data data = data_in(path);
+      if (data.runs.empty() || !files.insert(data.file).second) {
+        continue;
+      }
+      for (const Run& run : data.runs) {
         places.push_back({std::exchange(bits, bits + 8 * run.length), &path, run.offset});
       }
     }
@@ -77,7 +88,7 @@ class CorruptibleFiles {
   // Empty unless it is a folder.
   virtual std::vector<std::string> names_in(const std::string& path) = 0;
   // All but its holes. Empty unless it is a regular file on the disk.
-  virtual std::vector<Run> data_in(const std::string& path) = 0;
+  virtual Data data_in(const std::string& path) = 0;
   // `bit` is counted from the lowest of the file's first byte.
   virtual void flip(const std::string& path, uint64_t bit) = 0;
 

@@ -22,6 +22,10 @@ Instant from_uptime(uint64_t uptime) {
 }
 
 simclock_sectors sectors_in(ByteView payload) { return load<simclock_sectors>(payload.data()); }
+guest::CorruptionNotes::Place place_in(ByteView payload) {
+  const auto bytes = load<simclock_file_bytes>(payload.data());
+  return {bytes.disk, bytes.file, bytes.offset, bytes.count};
+}
 std::span<const simclock_buffer> buffers_in(ByteView payload) {
   return {reinterpret_cast<const simclock_buffer*>(payload.data()), payload.size() / sizeof(simclock_buffer)};
 }
@@ -180,6 +184,7 @@ void Board::resume(simclock_reply_kind kind, Instant at, Instant limit, ByteView
                   .writeback = writeback_ == kForever ? 0 : static_cast<uint64_t>(writeback_.count()),
                   .room_at = std::exchange(has_room_moved_, false) ? to_uptime(std::max(room_at_, at)) : 0,
                   .has_disk_changed = disks_.has_untold_changes() ? 1U : 0U,
+                  .has_unread_flips = listener_.corruption_notes().has_unread() ? 1U : 0U,
                   .prices = kernel_prices_ ? kernel_prices_->fixed() : simclock_prices{}},
                  payload);
   serve();
@@ -249,7 +254,7 @@ void Board::serve() {
         answer(disks_.transfer(now(), sectors_in(payload)));
         break;
       case SIMCLOCK_DISK_FLUSH:
-        answer(disks_.flush(now(), sectors_in(payload).disk));
+        answer(disks_.flush(now(), sectors_in(payload)));
         break;
       case SIMCLOCK_DISK_RETIME:
         kernel_->reply({.time = to_uptime(disks_.retime(sectors_in(payload).disk, from_uptime(request.time)))});
@@ -269,6 +274,18 @@ void Board::serve() {
       }
       case SIMCLOCK_NEXT_CORRUPTION:
         kernel_->reply({}, as_view(encode(listener_.next_corruption())));
+        break;
+      case SIMCLOCK_BYTES_FLIPPED:
+        listener_.corruption_notes().watch(place_in(payload));
+        break;
+      case SIMCLOCK_BYTES_READ:
+        listener_.corruption_notes().on_read(place_in(payload));
+        break;
+      case SIMCLOCK_BYTES_REPLACED:
+        listener_.corruption_notes().on_overwrite(place_in(payload));
+        break;
+      case SIMCLOCK_FIND_UNREAD_FLIPS:
+        kernel_->reply({.time = listener_.corruption_notes().has_unread_in(place_in(payload)) ? 1U : 0U});
         break;
       case SIMCLOCK_DISK_READ:
         disks_.store().file().read_into(request.time, buffers_in(payload), kernel_->memory());

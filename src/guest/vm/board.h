@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/packet.h"
+#include "guest/corruption_notes.h"
 #include "guest/devices/uplink.h"
 #include "guest/guest.h"
 #include "guest/vm/board_disks.h"
@@ -39,6 +40,7 @@ class Board {
     virtual void on_notice(Instant at, const InitNotice& notice, ByteView bytes) = 0;
     virtual void on_remapping() = 0;
     virtual const scenario::Corruption& next_corruption() = 0;
+    virtual guest::CorruptionNotes& corruption_notes() = 0;
 
    protected:
     ~Listener() = default;
@@ -69,6 +71,7 @@ class Board {
   void give_disks(const scenario::GuestSettings& settings, devices::DiskFaultWatch& watch);
   // With no settings, they become sound and quick.
   void change_disks(Instant at, const scenario::GuestSettings* settings);
+  void make_disks_free(BoardDisks::Free whose) { disks_.make_free(whose); }
   void note_uplink_change(Instant at);
   // Until this is called, programs run in place, where the host's CPU answers them.
   void count_programs(const scenario::Profile& profile, bool is_charged) {

@@ -1,5 +1,6 @@
 #include "guest/vm/board_disks.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace simclock::vm {
@@ -58,37 +59,59 @@ void BoardDisks::meet(size_t disk, devices::DiskFaultWatch::Use use) {
   }
 }
 
-BoardDisks::Answer BoardDisks::transfer(Instant now, const simclock_sectors& sectors) {
+BoardDisks::Answer BoardDisks::queue_transfer(Instant now, const simclock_sectors& sectors) {
   using Statistics = devices::DiskStatistics;
   Disk& disk = disks_.at(sectors.disk);
   meet(sectors.disk, devices::DiskFaultWatch::kTransfer);
   const bool is_written = sectors.is_written != 0;
   // A discard takes as long as the write of one sector.
   const uint64_t bytes = (sectors.become_zeros != 0 ? 1 : sectors.count) * DiskFile::kSectorBytes;
-  const Instant answered = disk.queue.transfer(now, bytes, {{sectors.first, is_written}});
+  Instant answered = disk.queue.transfer(now, bytes, {{sectors.first, is_written}});
   disk.statistics.add(is_written ? Statistics::kWrite : Statistics::kRead, now, answered, bytes);
-  const bool fails = disk.queue.fails();
-  if (!fails && sectors.become_zeros != 0) {
+  if (sectors.awaits_medium != 0) {
+    answered = std::max(answered, queue_flush(now, sectors.disk));
+    disk.has_forced_writes = true;
+  }
+  disk.has_cached_writes |= is_written && sectors.bypass_cache == 0;
+  return {disk.queue.fails() ? SIMCLOCK_IO_ERROR : SIMCLOCK_GO, answered, disk.queue.drained_at(),
+          disk.queue.settings().seek > 0ns};
+}
+
+Instant BoardDisks::queue_flush(Instant now, size_t disk) {
+  meet(disk, devices::DiskFaultWatch::kFlush);
+  const Instant answered = disks_.at(disk).queue.flush(now);
+  disks_[disk].statistics.add(devices::DiskStatistics::kFlush, now, answered, 0);
+  return answered;
+}
+
+BoardDisks::Answer BoardDisks::transfer(Instant now, const simclock_sectors& sectors) {
+  const Answer answer = is_free(sectors) ? Answer{SIMCLOCK_GO, now, now} : queue_transfer(now, sectors);
+  if (answer.outcome != SIMCLOCK_GO) {
+    return answer;
+  }
+  if (sectors.become_zeros != 0) {
     DiskFile& file = store_.file();
     const uint64_t end = sectors.first + sectors.count;
     for (auto data = file.first_data(sectors.first, end); data.first < end; data = file.first_data(data.second, end)) {
-      store_.faults(sectors.disk).note_write({data.first, data.second - data.first}, now, answered);
+      store_.faults(sectors.disk).note_write({data.first, data.second - data.first}, now, answer.at);
       file.erase(data.first, data.second);
     }
-  } else if (!fails && is_written) {
-    store_.faults(sectors.disk).note_write(sectors, now, answered);
+  } else if (sectors.is_written != 0) {
+    store_.faults(sectors.disk).note_write(sectors, now, answer.at);
   }
-  return {fails ? SIMCLOCK_IO_ERROR : SIMCLOCK_GO, answered, disk.queue.drained_at(), disk.queue.settings().seek > 0ns};
+  return answer;
 }
 
-BoardDisks::Answer BoardDisks::flush(Instant now, size_t disk) {
-  devices::DiskQueue& queue = disks_.at(disk).queue;
-  meet(disk, devices::DiskFaultWatch::kFlush);
-  const bool fails = queue.fails();
-  const Instant answered = queue.flush(now);
-  disks_[disk].statistics.add(devices::DiskStatistics::kFlush, now, answered, 0);
+BoardDisks::Answer BoardDisks::flush(Instant now, const simclock_sectors& sectors) {
+  Disk& disk = disks_.at(sectors.disk);
+  const bool fails = !is_free(sectors) && disk.queue.fails();
+  // Linux follows a forced write to a raw disk with a flush, which then finds nothing to do.
+  const bool is_needless = disk.has_forced_writes && !disk.has_cached_writes;
+  const Instant answered = is_free(sectors) || is_needless ? now : queue_flush(now, sectors.disk);
+  disk.has_forced_writes &= is_needless;
+  disk.has_cached_writes = false;
   if (!fails) {
-    store_.faults(disk).note_flush(now, answered);
+    store_.faults(sectors.disk).note_flush(now, answered);
   }
   return {fails ? SIMCLOCK_IO_ERROR : SIMCLOCK_GO, answered, answered};
 }

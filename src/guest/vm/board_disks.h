@@ -32,8 +32,12 @@ class BoardDisks {
   [[nodiscard]] Instant retime(size_t disk, Instant given) const;
   void forget_changes();
 
+  // Whose requests are answered at once and never fail, since they are no work of the guest's programs.
+  enum class Free : uint8_t { kNobody, kInit, kAll };
+  void make_free(Free whose) { free_ = whose; }
+
   Answer transfer(Instant now, const simclock_sectors& sectors);
-  Answer flush(Instant now, size_t disk);
+  Answer flush(Instant now, const simclock_sectors& sectors);
   void add_to(guest::Usage& usage, Instant at) const;
 
  private:
@@ -41,14 +45,23 @@ class BoardDisks {
     devices::DiskQueue queue;
     devices::DiskStatistics statistics;
     std::vector<devices::Retiming> untold_retimings;
+    // Since the last flush that took time.
+    bool has_cached_writes = false;
+    bool has_forced_writes = false;
   };
 
+  [[nodiscard]] bool is_free(const simclock_sectors& sectors) const {
+    return free_ == Free::kAll || (free_ == Free::kInit && sectors.is_of_init != 0);
+  }
+  Answer queue_transfer(Instant now, const simclock_sectors& sectors);
+  Instant queue_flush(Instant now, size_t disk);
   void meet(size_t disk, devices::DiskFaultWatch::Use use);
 
   DiskStore& store_;
   std::vector<Disk> disks_;
   devices::DiskFaultWatch* watch_ = nullptr;
   bool has_untold_changes_ = false;
+  Free free_ = Free::kNobody;
 };
 
 }  // namespace simclock::vm

@@ -29,6 +29,9 @@ using EventKind = scenario::GuestEvent::Kind;
 // A kernel that hands back nothing for this long, on a sound disk, never will.
 constexpr Duration kExportPatience = 1h;
 
+// A `corrupt` takes no time, unless init has to wait for a request that a disk already has. Programs then go on.
+constexpr Duration kLongestHoldForCorruption = 1ms;
+
 // For time that lies past the end.
 class NoSink final : public guest::Sink {
   void transmit(Instant /*sent*/, Instant /*departed*/, ByteView /*packet*/) override {}
@@ -173,7 +176,8 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
     const Instant arrival = is_running() && (has_packet_to_take() || has_order_to_give()) ? now_
                             : inbox_.empty()                                              ? kNever
                                                                                           : inbox_.front().due;
-    return std::min({arrival, next_event(), next_service()});
+    return std::min(
+        {arrival, next_event(), next_service(), is_running() ? std::max(corruption_holds_until_, now_) : kNever});
   }
   [[nodiscard]] Instant next_service() const { return std::max(services_.next_action(), now_); }
   [[nodiscard]] Instant next_wakeup() const {
@@ -189,7 +193,7 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
   void step(Instant horizon) {
     now_ = next_wakeup();
     if (board_) {
-      board_->hold_programs(has_open_orders());
+      hold_programs_for_orders();
     }
     if (next_event() == now_) {
       const scenario::GuestEvent first_start{.kind = EventKind::kStart};
@@ -205,6 +209,11 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
       const int64_t order = orders_.front();
       orders_.pop_front();
       ++unobeyed_;
+      if (order == Order{.kind = Order::Kind::kCorrupt}.encoded()) {
+        ++corruptions_given_;
+        corruption_holds_until_ = now_ + kLongestHoldForCorruption;
+        hold_programs_for_orders();
+      }
       board_->order(now_, limit_within(horizon), order);
     } else if (!inbox_.empty() && inbox_.front().due == now_) {
       if (board_) {
@@ -219,6 +228,16 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
       hidden_load_.add(now_, board_->computed() - computed_);
       computed_ = board_->computed();
     }
+  }
+
+  void hold_programs_for_orders() {
+    using Free = BoardDisks::Free;
+    if (corruptions_given_ == 0) {
+      corruption_holds_until_ = kNever;
+    }
+    const bool is_held_for_corruption = corruption_holds_until_ != kNever && corruption_holds_until_ > now_;
+    board_->hold_programs(is_held_for_corruption || !orders_.empty() || unobeyed_ > corruptions_given_);
+    board_->make_disks_free(is_held_for_corruption ? Free::kAll : corruptions_given_ > 0 ? Free::kInit : Free::kNobody);
   }
 
   // Returns the limit, which comes sooner if the kernel cannot be offered all that is due before it.
@@ -237,6 +256,9 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
   }
 
   void run_with_packets(Instant horizon) {
+    if (corruption_holds_until_ <= now_) {
+      corruption_holds_until_ = kNever;  // The kernel is about to hear so.
+    }
     const Instant unbroken = std::min({horizon, next_event(), next_service(), now_ + Board::kLongestSilence});
     const Instant limit =
         board_->takes_packets() ? offer_packets(has_open_orders() ? now_ : unbroken) : limit_within(horizon);
@@ -282,6 +304,9 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
   // Its own kernel formats a blank disk. That is done at once, since the run may end before the next boot.
   void renew(const scenario::Renewal& renewal) {
     folder_.renew(renewal, timeline_.version());
+    for (const size_t disk : renewal.emptied_disks) {
+      corruption_notes_.on_emptied(disk);
+    }
     if (!renewal.image.empty() && std::ranges::count(renewal.emptied_disks, 0) == 0) {
       boot_for_chore(BootPurpose::kChangeImage);
     }
@@ -358,7 +383,10 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
   void end_corruption() {
     corruption_notes_.on_end(next_corruption());
     corruptions_.pop_front();
+    corruptions_given_ = std::max(corruptions_given_ - 1, 0);
   }
+
+  guest::CorruptionNotes& corruption_notes() override { return corruption_notes_; }
 
   void follow_settings(const scenario::GuestEvent& event) {
     const Duration offset_before = settings_.clock.offset;
@@ -441,7 +469,8 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
     uplink_.lose_power(now_);
     ring_.clear();
     orders_.clear();
-    unobeyed_ = 0;
+    unobeyed_ = corruptions_given_ = 0;
+    corruption_holds_until_ = kNever;
     is_paused_ = false;
     families_.clear();
     services_.power_off();
@@ -634,6 +663,8 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
   std::deque<int64_t> orders_;        // They wait through a pause.
   int unobeyed_ = 0;                  // Of the orders that the kernel has.
   std::deque<uint32_t> corruptions_;  // That are not over, by their places in the scenario.
+  int corruptions_given_ = 0;         // Those of them that are among the unobeyed orders.
+  Instant corruption_holds_until_ = kNever;
   guest::CorruptionNotes corruption_notes_{[this](std::string_view text) { note(text); }};
   devices::DiskFaultWatch disk_faults_{spec(), [this](std::string_view text) { note(text); }};
   guest::Report report_;  // Of earlier boots.

@@ -100,12 +100,12 @@ class HistoryReader final : public RecordVisitor {
           {set != history_.outcomes.rend() ? set->event.occurrence : scenario::kNoOccurrence,
            valid_utf8(text.substr(text.find(": ") + 2)), text.starts_with(events::kLessRoomNote)});
     } else if (text.starts_with(events::kDiskFaultMetNote)) {
-      size_t number = 0;
-      std::from_chars(text.data() + events::kDiskFaultMetNote.size(), text.data() + text.size(), number);
-      if (number >= history_.disk_faults[guest].size()) {
-        throw DamagedRecords(scenario_.guests[guest].name + " has met a disk's fault that it has not had");
-      }
-      history_.disk_faults[guest][number].was_met = true;
+      noted_among(history_.disk_faults[guest], guest, text.substr(events::kDiskFaultMetNote.size())).was_met = true;
+    } else if (text == events::kDamageNote) {
+      const std::deque<const GuestEvent*>& begun = corruptions_[guest];
+      history_.damage[guest].push_back({begun.empty() ? scenario::kNoOccurrence : begun.front()->occurrence});
+    } else if (text.starts_with(events::kDamageReadNote)) {
+      noted_among(history_.damage[guest], guest, text.substr(events::kDamageReadNote.size())).was_read = true;
     } else if (text == events::kStillPausedNote) {
       history_.outcomes.push_back({guest, {.at = at, .kind = GuestEvent::Kind::kPause}});
     } else if (text.starts_with(events::kHitNote)) {
@@ -119,6 +119,16 @@ class HistoryReader final : public RecordVisitor {
       std::from_chars(text.data(), text.data() + text.size(), bit);
       history_.flips.push_back({at, guest, valid_utf8(text.substr(text.find(' ') + 1)), bit});
     }
+  }
+
+  template <class Fault>
+  Fault& noted_among(std::vector<Fault>& faults, GuestId guest, std::string_view digits) const {
+    size_t number = 0;
+    std::from_chars(digits.data(), digits.data() + digits.size(), number);
+    if (number >= faults.size()) {
+      throw DamagedRecords(scenario_.guests[guest].name + " has met a disk's fault that it has not had");
+    }
+    return faults[number];
   }
 
   void end_corruption(GuestId guest, events::Outcome outcome) {

@@ -47,6 +47,12 @@ struct PastDiskFault {
   bool was_met = false;
 };
 
+// A `corrupt` event has flipped bits. Earlier releases did not note whether they were read, and so have none of these.
+struct PastDamage {
+  uint32_t occurrence = scenario::kNoOccurrence;
+  bool was_read = false;
+};
+
 // What the scenario alone does not tell of a run's events.
 struct History {
   events::Decisions decisions;
@@ -55,6 +61,7 @@ struct History {
   std::vector<PastEvent> restarts;
   std::vector<PastFlip> flips;  // In time order.
   std::map<GuestId, std::vector<PastDiskFault>> disk_faults;
+  std::map<GuestId, std::vector<PastDamage>> damage;
 };
 // `run` must have its network.
 History history_of(const SavedRun& run);

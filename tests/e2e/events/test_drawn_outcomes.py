@@ -178,6 +178,9 @@ def check_guests(seen, event, action, slot, listed):
     assert hit <= (set() if None in named else set(named))
     for name in NAMES:
         assert seen.was_hit(name, action, slot) in (None, name in hit), (slot, name, event)
+    if action == "corrupt":
+        # A witness reads all its data before each tick.
+        hit = {name for name in hit if seen.said(name, "tick", slot, 1000)}
     return hit == set(named), bool(hit)
 
 

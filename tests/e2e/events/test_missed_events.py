@@ -130,7 +130,7 @@ def test_a_study_tells_of_a_corruption_that_found_no_data(simclock):
     scenario = {
         "duration": "2s",
         "vars": {"files": "data"},
-        "guests": {"a": shell("echo 1 >data; sync; sleep 9", expect="running")},
+        "guests": {"a": shell("echo 1 >data; sync; sleep 1.5; cat data >copy; sleep 9", expect="running")},
         "events": [{"at": "1s", "corrupt": "a", "files": "{{files}}"}],
     }
     study = simclock.run(scenario, vary="vars.files=data,other")

@@ -17,7 +17,7 @@ std::vector<std::string> FilesToCorrupt::names_in(const std::string& path) {
   return names;
 }
 
-std::vector<FilesToCorrupt::Run> FilesToCorrupt::data_in(const std::string& path) {
+FilesToCorrupt::Data FilesToCorrupt::data_in(const std::string& path) {
   const auto file = std::dynamic_pointer_cast<RegularFile>(find_stored_node(paths_, path));
   if (!file || !file->is_on_disk()) {
     return {};
@@ -25,19 +25,19 @@ std::vector<FilesToCorrupt::Run> FilesToCorrupt::data_in(const std::string& path
   if (const HostPath* original = file->contents().original(); original != nullptr && !original->check_readable()) {
     return {};
   }
-  std::vector<Run> runs;
+  const FilePages& pages = *file->pages();
+  Data data{.file = {pages.disk().number(), file->inode()}};
   if (file->drive().is_raw()) {
     for (const FileRange& part : file->nonzero_pages(0, file->size())) {
-      runs.push_back({part.lower(), part.upper() - part.lower()});
+      data.runs.push_back({part.lower(), part.upper() - part.lower()});
     }
-    return runs;
+    return data;
   }
-  const FilePages& pages = *file->pages();
   pages.disk().with_data.for_each_in(pages.touched_by(0, file->size()), [&](Pages run) {
     const uint64_t offset = pages.offset_of(run.first);
-    runs.push_back({offset, std::min(pages.offset_of(run.end), file->size()) - offset});
+    data.runs.push_back({offset, std::min(pages.offset_of(run.end), file->size()) - offset});
   });
-  return runs;
+  return data;
 }
 
 void FilesToCorrupt::flip(const std::string& path, uint64_t bit) {

@@ -16,7 +16,7 @@ class FilesToCorrupt final : public guest::CorruptibleFiles {
 
  private:
   std::vector<std::string> names_in(const std::string& path) override;
-  std::vector<Run> data_in(const std::string& path) override;
+  Data data_in(const std::string& path) override;
   void flip(const std::string& path, uint64_t bit) override;
 
   PathContext paths_;

@@ -70,6 +70,7 @@ Result<FileSystem::Executable> FileSystem::open_executable(Process& process, int
   const FileClaims::Claim claim = TRY(file->claims.to_run());
   Bytes head(std::min(kHeadBytes, file->size()));
   file->contents().read(0, head);
+  file->note_read(0, file->size());
   for (const uint32_t event : {IN_OPEN, IN_ACCESS, IN_CLOSE_NOWRITE}) {
     file->announce_use(event);
   }
@@ -127,7 +128,7 @@ void FileSystem::renew_for_container() {
 
 void FileSystem::corrupt(const scenario::Corruption& corruption) {
   Kernel& kernel = volume_->kernel();
-  guest::CorruptionNotes notes([&](std::string_view text) { kernel.outbox().add_note(kernel.now(), text); });
+  guest::CorruptionNotes& notes = volume_->corruption_notes();
   FilesToCorrupt({volume_->root(), layout_->find_working_folder()}, notes).corrupt(corruption, kernel.spec().name);
   notes.on_end(corruption);
 }

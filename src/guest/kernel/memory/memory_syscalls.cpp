@@ -68,6 +68,10 @@ Status choose_backing(Thread& thread, int descriptor, machine::MapRequest& reque
     if (regular != nullptr && !regular->is_installed() && (request.flags & MAP_DENYWRITE) == 0) {
       regular->read_on_demand(*request.file);
     }
+    if (regular != nullptr &&
+        (RegularFile::reads_of(*request.file) == nullptr || (request.protection & PROT_EXEC) != 0)) {
+      regular->note_read(request.offset, request.length);
+    }
     request.may_write =
         (file->status_flags & O_ACCMODE) == O_RDWR && (regular == nullptr || !regular->is_sealed_against_writes());
   }

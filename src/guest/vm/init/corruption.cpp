@@ -45,31 +45,20 @@ class OwnFiles final : public guest::CorruptibleFiles {
     return names;
   }
 
-  std::vector<Run> data_in(const std::string& path) override {
-    std::error_code error;
-    if (fs::is_block_file(path, error)) {
-      return data_on_device(path);
-    }
-    if (!fs::is_regular_file(path, error) || !is_on_disk(path)) {
+  Data data_in(const std::string& path) override {
+    struct stat status {};
+    if (stat(path.c_str(), &status) != 0 ||
+        !(S_ISBLK(status.st_mode) || (S_ISREG(status.st_mode) && is_on_disk(path)))) {
       return {};
     }
-    std::vector<Run> runs;
+    Data data;
+    data.file = S_ISBLK(status.st_mode) ? std::pair(status.st_rdev, ino_t{0}) : std::pair(status.st_dev, status.st_ino);
     const FileDescriptor file = try_to_open(path, O_RDONLY);
-    for (off_t start = 0, end = 0;
-         (start = lseek(file.get(), end, SEEK_DATA)) >= 0 && (end = lseek(file.get(), start, SEEK_HOLE)) > start;) {
-      runs.push_back({static_cast<uint64_t>(start), static_cast<uint64_t>(end - start)});
+    for (simclock_data run{static_cast<uint64_t>(file.get())};
+         ioctl(kControlDescriptor, SIMCLOCK_FIND_DATA, &run) == 0 && run.start < run.end;) {
+      data.runs.push_back({run.start, run.end - run.start});
     }
-    return runs;
-  }
-
-  static std::vector<Run> data_on_device(const std::string& path) {
-    std::vector<Run> runs;
-    const FileDescriptor device = try_to_open(path, O_RDONLY);
-    for (simclock_data data{static_cast<uint64_t>(device.get())};
-         ioctl(kControlDescriptor, SIMCLOCK_FIND_DATA, &data) == 0 && data.start < data.end;) {
-      runs.push_back({data.start, data.end - data.start});
-    }
-    return runs;
+    return data;
   }
 
   // Opening a file of the host's for writing copies it to the disk.

@@ -173,7 +173,7 @@ class RegularFile::Mapping final : public machine::Mappable {
   [[nodiscard]] bool watches_loads() const override { return reads || watches_holes || mapped_in; }
   [[nodiscard]] bool is_at_hand(uint64_t offset, uint64_t length) const override {
     if (reads) {
-      return reads->is_at_hand(offset, length);
+      return reads->is_at_hand(offset, length) && !file_->has_unread_flips_in(offset, length);
     }
     const Pages pages = Pages::touched_by(offset, length);
     const bool sees_holes =
@@ -190,7 +190,9 @@ class RegularFile::Mapping final : public machine::Mappable {
                        : machine::Range{file_->pages()->offset_of(own.first), file_->pages()->offset_of(own.end)};
   }
   Fetched fetch(uint64_t offset, uint64_t length) override {
-    return reads ? reads->fetch(offset, length) : Fetched{length};
+    const Fetched fetched = reads ? reads->fetch(offset, length) : Fetched{length};
+    file_->note_read(offset, fetched.bytes);
+    return fetched;
   }
 
   std::shared_ptr<File> opened;
@@ -279,6 +281,7 @@ Result<size_t> RegularFile::read(uint64_t offset, UserBuffer& buffer) const {
   }
   if (done > 0) {
     announce_use(IN_ACCESS);
+    note_read(offset, done);
   }
   return wanted == 0 ? 0 : count_or(done, Errno{EFAULT});
 }
@@ -313,6 +316,7 @@ Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
     filled_.add(Pages::touched_by(offset, done));
   }
   if (done > 0) {
+    forget_flips_in(offset, done);
     after_change(ordered_data_ && ordered_data_->note_write(offset, done, old_size) ? Change::kAny
                                                                                     : Change::kOnlyTimes);
   }
@@ -419,6 +423,7 @@ void RegularFile::fill_disk(uint64_t size) {
 }
 
 void RegularFile::zero_directly(uint64_t offset, uint64_t length) {
+  forget_flips_in(offset, length);
   pages()->drop_failed(offset, length);
   pages()->disk().cache.drop(pages()->covered_by(offset, length));
   for (const FileRange& part : nonzero_pages(offset, length)) {
@@ -641,6 +646,7 @@ void RegularFile::after_change(Change change) {
 
 void RegularFile::discard(uint64_t offset, uint64_t length) {
   const uint64_t in_memory = pages_to_free();
+  forget_flips_in(offset, length);
   loans_.end(Pages::covered_by(offset, length));
   presumed_.remove(Pages::covered_by(offset, length));
   filled_.remove(Pages::covered_by(offset, length));
@@ -917,6 +923,31 @@ void RegularFile::flip(uint64_t offset, uint8_t bits) {
   has_saved_bytes_ = true;
   if (undo_) {
     undo_->flip(offset, bits);
+  }
+  has_had_flips_ = true;
+  volume().corruption_notes().watch(place_of(offset, 1));
+  if (mappings_ > 0) {
+    volume().kernel().machine().watch_loads_again();
+  }
+}
+
+guest::CorruptionNotes::Place RegularFile::place_of(uint64_t offset, uint64_t length) const {
+  return {pages_->disk().number(), pages_->all().first, offset, length};
+}
+
+bool RegularFile::has_unread_flips_in(uint64_t offset, uint64_t length) const {
+  return has_had_flips_ && volume().corruption_notes().has_unread_in(place_of(offset, length));
+}
+
+void RegularFile::note_read(uint64_t offset, uint64_t length) const {
+  if (has_had_flips_) [[unlikely]] {
+    volume().corruption_notes().on_read(place_of(offset, length));
+  }
+}
+
+void RegularFile::forget_flips_in(uint64_t offset, uint64_t length) const {
+  if (has_had_flips_) [[unlikely]] {
+    volume().corruption_notes().on_overwrite(place_of(offset, length));
   }
 }
 

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "guest/authors.h"
+#include "guest/corruption_notes.h"
 #include "guest/disk_faults.h"
 #include "guest/kernel/files/disk/file_pages.h"
 #include "guest/kernel/files/disk/mapped_reads.h"
@@ -135,6 +136,8 @@ class RegularFile
   void lose_failed_pages(Pages among);
   // In the cache and on the disk alike, and with no trace.
   void flip(uint64_t offset, uint8_t bits);
+  // A program has got these bytes, or can get them unseen. Some may have been flipped.
+  void note_read(uint64_t offset, uint64_t length) const;
 
   FileClaims claims;
   // F_SEAL_SEAL and the rest. Only memfd_create starts a file without that one.
@@ -182,6 +185,9 @@ class RegularFile
   void watch_stores_again();
   void on_gone() override;
   void drop_bytes_if_gone();
+  [[nodiscard]] guest::CorruptionNotes::Place place_of(uint64_t offset, uint64_t length) const;
+  [[nodiscard]] bool has_unread_flips_in(uint64_t offset, uint64_t length) const;
+  void forget_flips_in(uint64_t offset, uint64_t length) const;
   [[nodiscard]] bool takes_room_in_memory() const;
   [[nodiscard]] bool has_pages_in_memory() const { return !takes_room || takes_room_in_memory(); }
   [[nodiscard]] uint64_t pages_to_free() const;
@@ -209,6 +215,7 @@ class RegularFile
   uint32_t mappings_that_may_write_ = 0;  // Those too that mprotect could make writable.
   bool is_translated_ = false;
   bool has_saved_bytes_ = false;
+  bool has_had_flips_ = false;
 };
 
 }  // namespace simclock::kernel

@@ -19,7 +19,8 @@ Volume::Volume(Kernel& kernel)
                     },
                 .count_processes = [&kernel] { return kernel.machine().count_spaces(); }}),
       file_memory_(kernel),
-      disk_faults_(kernel.spec(), [&kernel](std::string_view text) { kernel.outbox().add_note(kernel.now(), text); }) {
+      disk_faults_(kernel.spec(), [&kernel](std::string_view text) { kernel.outbox().add_note(kernel.now(), text); }),
+      corruption_notes_([&kernel](std::string_view text) { kernel.outbox().add_note(kernel.now(), text); }) {
   foresee_power_losses();
   for (size_t number = 0; number < kernel.spec().disk_count(); ++number) {
     drives_.push_back(std::make_unique<Drive>(*this, number, disk_faults_));

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "guest/corruption_notes.h"
 #include "guest/kernel/files/disk/memory_pages.h"
 #include "guest/kernel/files/storage/scratch_folder.h"
 #include "guest/kernel/files/tree/drive.h"
@@ -36,6 +37,7 @@ class Volume final {
   // For a mount that is held in memory.
   MemoryRoom& memory_room(Mount mount);
   [[nodiscard]] uint64_t pages_in_memory_rooms() const;
+  guest::CorruptionNotes& corruption_notes() { return corruption_notes_; }
   FileHandles& handles() { return handles_; }
   // The uid and gid with which the guest's programs start.
   [[nodiscard]] uint32_t user() const;
@@ -78,6 +80,7 @@ class Volume final {
   ScratchFolder scratch_;
   FileMemory file_memory_;
   devices::DiskFaultWatch disk_faults_;
+  guest::CorruptionNotes corruption_notes_;
   std::map<Mount, MemoryRoom> memory_rooms_;
   std::vector<std::unique_ptr<Drive>> drives_;
   Instant last_power_loss_ = Instant::min();

@@ -108,6 +108,7 @@ extern u64 simclock_work;
 extern struct simclock_usage simclock_usage;
 extern bool simclock_is_in_user_code;
 extern bool simclock_counts_programs;
+extern bool simclock_has_unread_flips;
 
 struct simclock_disk {
   unsigned int number;

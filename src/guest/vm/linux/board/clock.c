@@ -117,6 +117,7 @@ static u64 ask_to_advance(u64 target) {
   free_until = answer->reply.free_until;
   simclock_prices = answer->reply.prices;
   simclock_counts_programs = answer->reply.counts_programs;
+  simclock_has_unread_flips = answer->reply.has_unread_flips;
   simclock_set_writeback(answer->reply.time, answer->reply.writeback);
   if (answer->reply.room_at != 0) {
     simclock_nic_expect_room(answer->reply.room_at);

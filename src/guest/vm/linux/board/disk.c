@@ -112,6 +112,9 @@ void simclock_retime_disk(u64 now) {
 
 static bool makes_zeros(struct bio* bio) { return bio_op(bio) == REQ_OP_DISCARD || bio_op(bio) == REQ_OP_WRITE_ZEROES; }
 
+// A forced write costs what a flush does, once. The journal's are part of a commit, which has had its flush.
+static bool awaits_medium(struct bio* bio) { return (bio->bi_opf & (REQ_FUA | REQ_PREFLUSH | REQ_META)) == REQ_FUA; }
+
 static struct simclock_reply ask(struct bio* bio, enum simclock_request_kind kind, unsigned int done,
                                  unsigned int bytes) {
   const struct simclock_disk* disk = simclock_disk_of(bio->bi_bdev);
@@ -121,7 +124,9 @@ static struct simclock_reply ask(struct bio* bio, enum simclock_request_kind kin
       .bypass_cache = !!(bio->bi_opf & REQ_FUA),
       .disk = disk->number,
       .is_written = op_is_write(bio_op(bio)),
-      .become_zeros = makes_zeros(bio)};
+      .become_zeros = makes_zeros(bio),
+      .awaits_medium = awaits_medium(bio) && done + bytes == bio->bi_iter.bi_size,
+      .is_of_init = is_global_init(current)};
   const struct simclock_reply reply = simclock_ask(kind, bytes, &sectors, sizeof(sectors))->reply;
 
   if (reply.kind == SIMCLOCK_IO_ERROR) {

@@ -69,6 +69,12 @@ enum simclock_request_kind {
   SIMCLOCK_DISK_FIND_DATA,   // From `time` to `free_until`, the reply has the first pages with data in those sectors.
   SIMCLOCK_NEXT_CORRUPTION,  // The reply's payload is for init.
 
+  // The payload of these is a simclock_file_bytes. Only the last gets a reply, whose `time` is 1 if there are any.
+  SIMCLOCK_BYTES_FLIPPED,
+  SIMCLOCK_BYTES_READ,
+  SIMCLOCK_BYTES_REPLACED,
+  SIMCLOCK_FIND_UNREAD_FLIPS,
+
   // The payload lists the simclock_buffers of the sectors from number `time` on. They have moved when the reply comes.
   SIMCLOCK_DISK_WRITE,
   SIMCLOCK_DISK_READ,
@@ -118,7 +124,16 @@ struct simclock_sectors {
   __u64 are_contents;  // Of an allocation: they are a regular file's.
   __u64 disk;
   __u64 is_written;
-  __u64 become_zeros;  // Of a write: the worker does that.
+  __u64 become_zeros;   // Of a write: the worker does that.
+  __u64 awaits_medium;  // Of a write that needs no flush: it takes as long as one.
+  __u64 is_of_init;
+};
+
+struct simclock_file_bytes {
+  __u64 disk;
+  __u64 file;  // 0 for a raw disk.
+  __u64 offset;
+  __u64 count;
 };
 
 struct simclock_buffer {
@@ -143,7 +158,8 @@ enum {
   SIMCLOCK_FIND_DATA,
   SIMCLOCK_ASK_IF_LISTED,  // It takes a guest, and gives what SIMCLOCK_IS_LISTED does.
 };
-// For a raw disk. It sets both ends to those of the first run of pages from `end` on that hold anything but zeros.
+// It sets both ends to those of a file's first run of data from `end` on. A raw disk's data are its pages that hold
+// anything but zeros.
 struct simclock_data {
   __u64 descriptor;
   __u64 start, end;
@@ -240,6 +256,7 @@ struct simclock_reply {
   __u64 writeback;                // Everything is synced this long after the oldest unsynced write. 0 for never.
   __u64 room_at;                  // If not 0, the full uplink has changed, and will have room then instead.
   __u64 has_disk_changed;         // Ask DISK_RETIME at once about each instant that the disk has given.
+  __u64 has_unread_flips;         // So the worker must hear which bytes programs read and replace.
   __u64 has_seeks;                // So the rest of the request is not to wait for others' turns.
   struct simclock_prices prices;  // From now on.
 };

@@ -1,0 +1,48 @@
+#include "guest/corruption_notes.h"
+
+#include <fmt/format.h>
+
+#include "events/decisions.h"
+
+namespace simclock::guest {
+
+void CorruptionNotes::watch(Place byte) {
+  if (!std::exchange(has_watched_, true)) {
+    ++damages_;
+    note_(events::kDamageNote);
+  }
+  unread_.emplace(first_of(byte), damages_ - 1);
+}
+
+void CorruptionNotes::on_flip(std::string_view path, uint64_t bit) {
+  has_hit_ = true;
+  note_(fmt::format("{}{} {}", events::kFlipNote, bit, path));
+}
+
+void CorruptionNotes::on_end(const scenario::Corruption& corruption) {
+  has_watched_ = false;
+  note_(fmt::format("{}{}", std::exchange(has_hit_, false) ? events::kHitNote : events::kMissNote, corruption.files));
+}
+
+bool CorruptionNotes::has_unread_in(Place place) const {
+  const auto next = unread_.lower_bound(first_of(place));
+  return next != unread_.end() && next->first < end_of(place);
+}
+
+void CorruptionNotes::on_read(Place place) {
+  while (has_unread_in(place)) {
+    const uint32_t damage = unread_.lower_bound(first_of(place))->second;
+    note_(fmt::format("{}{}", events::kDamageReadNote, damage));
+    std::erase_if(unread_, [&](const auto& byte) { return byte.second == damage; });
+  }
+}
+
+void CorruptionNotes::on_overwrite(Place place) {
+  unread_.erase(unread_.lower_bound(first_of(place)), unread_.lower_bound(end_of(place)));
+}
+
+void CorruptionNotes::on_emptied(uint64_t disk) {
+  unread_.erase(unread_.lower_bound({disk, 0, 0}), unread_.lower_bound({disk + 1, 0, 0}));
+}
+
+}  // namespace simclock::guest

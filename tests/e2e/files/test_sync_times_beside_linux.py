@@ -1,0 +1,38 @@
+"""What each way of making a write durable costs, by arithmetic, in both kinds of guest."""
+
+import pytest
+from pytest import approx
+
+from support.open_bugs import output_of
+from support.python_guests import BOTH_KINDS, python
+
+pytestmark = pytest.mark.usefixtures("vm_kernel")
+
+TIMING = """
+page = mmap.mmap(-1, 4096)
+def time_each(act):
+    act(0)
+    began = time.monotonic()
+    for turn in range(1, 9):
+        act(turn)
+    print((time.monotonic() - began) / 8)
+"""
+
+
+def times_of(simclock, kind, script, **keys):
+    guest = {"kind": kind, "cpu": "free", "run": python(TIMING + script), **keys}
+    return [*map(float, output_of(simclock, guest).split())]
+
+
+@BOTH_KINDS
+def test_a_direct_synchronous_write_takes_one_flush(simclock, kind):
+    script = """
+uncached_file(2048)
+for path in "data", "/dev/sdb":
+    for flags, of_call, bytes in (os.O_DSYNC, 0, page), (0, os.RWF_DSYNC, page), (os.O_DSYNC, 0, mmap.mmap(-1, 1 << 19)):
+        file = os.open(path, os.O_WRONLY | os.O_DIRECT | flags)
+        time_each(lambda turn: os.pwritev(file, [bytes], turn * len(bytes), of_call))
+"""
+    disk = {"fsync": "50ms", "spread": 0}
+    times = times_of(simclock, kind, script, disk=disk, disks={"raw": {"device": "/dev/sdb", **disk}})
+    assert times == approx([0.05] * 6, abs=0.001)
