@@ -85,5 +85,70 @@ TEST(NewAddresses, AHostThatCannotCallItselfLeavesTheTakeoverToAnother) {
   });
 }
 
+void swap_addresses(Schedule& schedule, HostId one, HostId other) {
+  for (const HostId host : {one, other}) {
+    schedule.world.cut_power(*schedule.hosts[host]);
+  }
+  std::swap(schedule.hosts[one]->name, schedule.hosts[other]->name);
+}
+
+TEST(SwappedAddresses, AHostIsFoundWhereTheDrainedDiskWasThatAnswersForIt) {
+  for_each_seed(6, [](uint64_t seed) {
+    Schedule schedule(5, 5);
+    schedule.chance_of_a_trial = 0;
+    detach_long_run(schedule);
+    ASSERT_EQ(schedule.finish(drain(schedule, 1)).reason, "");
+    swap_addresses(schedule, 0, 1);
+    schedule.start_agent(1);
+    await_saving(schedule, 3);
+    // A takeover meets the drained disk while host0 is still away.
+    if (seed % 2 == 1) {
+      schedule.crash(4);
+      schedule.start_agent(4);
+      schedule.run_for(5s);
+      await_saving(schedule, 3);
+    }
+    schedule.start_agent(0);
+    EXPECT_TRUE(schedule.run_until([&] { return schedule.ledger().members().contains(0); }, 1min));
+  });
+}
+
+TEST(SwappedAddresses, AddingOneOfTwoHostsKeepsTheOthersAddress) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(5, 5);
+    schedule.chance_of_a_trial = 0;
+    detach_long_run(schedule);
+    ASSERT_EQ(schedule.finish(drain(schedule, 1)).reason, "");
+    swap_addresses(schedule, 0, 1);
+    schedule.start_agent(1);
+    await_saving(schedule, 3);
+    ASSERT_EQ(schedule.finish(add(schedule, 0)).reason, "");
+    schedule.start_agent(0);
+    EXPECT_TRUE(schedule.run_until([&] { return schedule.ledger().members().size() == 5; }, 1min));
+  });
+}
+
+TEST(SwappedAddresses, AResumeFindsAHostAtTheAddressOfOneThatWasAddedAndDrained) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(2, 2);
+    schedule.chance_of_a_trial = 0;
+    schedule.guests.intervals = 100;
+    schedule.guests.time_for_interval = 500ms;
+    Command& run = schedule.run();
+    const HostId added = schedule.add_host();
+    schedule.start_agent(added);
+    schedule.run_for(400ms);
+    ASSERT_EQ(schedule.finish(add(schedule, added)).reason, "");
+    ASSERT_EQ(schedule.finish(drain(schedule, added)).reason, "");
+    ++run.interrupts;
+    schedule.finish(run);
+    swap_addresses(schedule, 0, added);
+    schedule.start_agent(0);
+    schedule.start_agent(added);
+    schedule.run_for(1s);
+    schedule.expect_saved_to_the_end(resume_by_folder(schedule, run.machine));
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

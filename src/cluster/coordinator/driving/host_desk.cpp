@@ -73,6 +73,9 @@ std::optional<std::string> HostDesk::refusal_of(HostId host, const Contact& cont
   }
   Greeted greeted = greet(table(), hello_of(host, contact, disk), leader_.roster().connected());
   if (!greeted.is_misdirected) {
+    if (const auto intruder = host_with_disk(charter_.hosts, disk); intruder && charter_.hosts[*intruder].is_barred()) {
+      displacers_.insert(*intruder);
+    }
     return greeted.refusal;
   }
   take_greeted_table(std::move(greeted.table));
@@ -210,6 +213,10 @@ void HostDesk::tick() {
       drain(host, !its.had_sigterm);
     }
   }
+  std::erase_if(displacers_, [this](HostId host) {
+    const ListedHost& its = charter_.hosts[host];
+    return !its.is_barred() || its.address.host.empty() || (leader_.driver() != nullptr && host_at_address_of(host));
+  });
   drain_lost_hosts();
   release_drained();
   call_hosts();
@@ -551,6 +558,9 @@ HostAnswer HostDesk::turn_away(HostId host, const HostAddress& address, HostAnsw
   if (before.disk && before.disk != kAnyDisk && host_with_disk(charter_.hosts, *before.disk).value_or(host) != host) {
     before = {};
   }
+  if (!before.address.host.empty()) {
+    give_address(host, before.address);
+  }
   charter_.hosts[host] = before;
   if (before == ListedHost{}) {
     vacant_.insert(host);
@@ -566,14 +576,16 @@ HostAnswer HostDesk::turn_away(HostId host, const HostAddress& address, HostAnsw
   return {};
 }
 
+// Whoever had that address is most likely where this host was, which must not be forgotten.
 void HostDesk::give_address(HostId host, const HostAddress& address) {
+  ListedHost& its = charter_.hosts[host];
   for (HostId other = 0; other < charter_.hosts.size(); ++other) {
     if (ListedHost& former = charter_.hosts[other]; other != host && former.address == address) {
-      former.address = {};
+      former.address = its.address == address ? HostAddress{} : its.address;
+      former.was_added |= !former.address.host.empty();
       reporter_.on_absent(other, former);
     }
   }
-  ListedHost& its = charter_.hosts[host];
   its.was_added |= std::exchange(its.address, address) != address;
 }
 

@@ -110,7 +110,8 @@ class HostDesk {
       entered_;  // Those that are being added and have no vote yet, as they were listed before.
   // By address, each with when it was last asked for. One is told once the ledger no longer lists its host.
   std::map<std::string, std::pair<HostAnswer, WallTime>> refusals_;
-  Hosts vacant_;  // The numbers of new hosts that were turned away.
+  Hosts vacant_;      // The numbers of new hosts that were turned away.
+  Hosts displacers_;  // Drained disks that have answered for another host, which may be at their own addresses.
   // A drained host keeps its link until it has been told. Each has when it was, if it has been.
   std::map<HostId, std::optional<WallTime>> farewells_;
   struct Absence {

@@ -81,14 +81,15 @@ std::vector<std::optional<HostId>> recognise(const std::vector<Contact>& contact
   return std::move(known.numbers);
 }
 
-// Whether some host's disk has not been found, and another answers at its address.
+// Whether some host's disk has not been found, and another that `counts` answers at its address.
 bool is_any_displaced(const std::vector<Contact>& contacts, const std::vector<HostAddress>& addresses,
-                      const Charter& charter) {
+                      const Charter& charter, const std::function<bool(uint64_t disk)>& counts) {
   const Electorate all = undrained_hosts(charter);
   const std::map<HostId, HostId> found = seat_voters(all, voters_of(votes_of(contacts)));
   return std::ranges::any_of(hosts_of(all), [&](HostId host) {
     const size_t position = std::ranges::find(addresses, charter.hosts[host].address) - addresses.begin();
-    return !found.contains(host) && position < contacts.size() && contacts[position].channel;
+    return !found.contains(host) && position < contacts.size() && contacts[position].channel &&
+           counts(contacts[position].facts.vote.disk);
   });
 }
 
@@ -326,10 +327,17 @@ std::vector<Contact> Site::survey_all(Reach reach) {
     return testimonies_of(contacts);
   };
   search(reach, ask);
-  // The two may have swapped addresses.
-  if (reach == Reach::kAllHosts && !local_ && is_any_displaced(contacts, address_book_.addresses, ledger_.charter)) {
+  // The two may have swapped addresses. A user's command calls a drained host only if a disk of the run shows a swap.
+  const auto may_have_swapped = [&](uint64_t disk) {
+    return reach == Reach::kAllHosts || (reach != Reach::kNone && host_with_disk(ledger_.charter.hosts, disk));
+  };
+  if (!local_ && is_any_displaced(contacts, address_book_.addresses, ledger_.charter, may_have_swapped)) {
     std::vector<HostAddress> all;
-    std::ranges::transform(ledger_.charter.hosts, std::back_inserter(all), &ListedHost::address);
+    for (const ListedHost& host : ledger_.charter.hosts) {
+      if (reach == Reach::kAllHosts || host.is_drained()) {
+        all.push_back(host.address);
+      }
+    }
     if (add_addresses(address_book_.addresses, all)) {
       search(reach, ask);
     }
@@ -368,6 +376,8 @@ std::vector<Contact> Site::arrange(std::vector<Contact> contacts, const std::vec
       host.is_spare = in_file[position].is_spare;
       host.was_added = false;
     }
+    host.was_added |= !in_file.empty() && position >= in_file.size() && known[position] &&
+                      host.address != address_book_.addresses[position];
     host.address = address_book_.addresses[position];
     by_number[number] = std::move(contacts[position]);
   }
@@ -420,6 +430,16 @@ std::vector<Contact> Site::survey_to_resume(Lineup lineup) {
         number.reset();
       }
     }
+    // A drained disk takes no address from a host that has not been found, or its own would be forgotten.
+    for (const HostId position : lineup == Lineup::kOfNamedFile ? Hosts{} : answering) {
+      const HostId owner =
+          std::ranges::find(chartered, address_book_.addresses[position], &ListedHost::address) - chartered.begin();
+      if (known[position] && chartered[*known[position]].is_barred() && owner < chartered.size() &&
+          chartered[owner].counts() && std::ranges::count(known, owner) == 0) {
+        contacts[position] = {.problem = fmt::format("the disk of {}, which was drained, answers there",
+                                                     host_name(*std::exchange(known[position], owner)))};
+      }
+    }
     contacts = arrange(std::move(contacts), known, [&](size_t position) {
       const std::optional<HostId> number = known[position];
       if (is_hint_ && !number && !answering.contains(position)) {
@@ -428,7 +448,9 @@ std::vector<Contact> Site::survey_to_resume(Lineup lineup) {
       if (position < listed_.hosts.size() || !number) {
         return position < listed_.hosts.size();
       }
-      return lineup == Lineup::kOfLedger || chartered[*number].was_added;
+      // The file still means a host whose address it lists, if that one's disk has turned up elsewhere.
+      return lineup == Lineup::kOfLedger || chartered[*number].was_added ||
+             std::ranges::count(listed_.hosts, chartered[*number].address) > 0;
     });
     // A drained disk is remembered, so that it stays out wherever it turns up. Only a user leaves any other host out.
     for (HostId number = 0; number < chartered.size(); ++number) {
