@@ -1,7 +1,10 @@
 #include "base/link_counts.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
+
+#include <string>
 
 namespace simclock {
 namespace {
@@ -18,7 +21,23 @@ bool claims_two_names(const fs::path& file) {
   return fs::hard_link_count(file, gone) == 2;
 }
 
+// The trial is on a file of its own, since a link would change the timestamps by which others are watched.
+bool hides_links(const fs::path& folder) {
+  const fs::path first = folder / (".simclock-link-" + std::to_string(gettid()) + ".partial");
+  const fs::path second = first.string() + ".partial";
+  if (const int made = open(first.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600); made >= 0) {
+    close(made);
+  }
+  unlink(second.c_str());
+  const bool does = link(first.c_str(), second.c_str()) == 0 && !is_link_counted(first, second);
+  unlink(second.c_str());
+  unlink(first.c_str());
+  return does;
+}
+
 }  // namespace
+
+bool may_have_other_names(const fs::path& file) { return !claims_one_name(file) || hides_links(file.parent_path()); }
 
 // Either name may be removed meanwhile, and the other is then truly the only one.
 bool is_link_counted(const fs::path& first, const fs::path& second) {

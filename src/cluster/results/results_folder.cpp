@@ -13,6 +13,7 @@
 
 #include "base/anchored.h"
 #include "base/error.h"
+#include "base/link_counts.h"
 #include "base/secrets.h"
 #include "base/time.h"
 #include "cluster/results/kept_setup.h"
@@ -321,7 +322,7 @@ void ResultsFolder::mend_progress() const {
     return;
   }
   // Cutting it needs no room, but would cut its hard links too.
-  found.starts_with(whole) && fs::hard_link_count(anchored::Path(path() / kProgress).get()) == 1
+  found.starts_with(whole) && !may_have_other_names(anchored::Path(path() / kProgress).get())
       ? anchored::resize_file(path() / kProgress, whole.size())
       : write_file_durably(path() / kProgress, as_view(whole));
 }
