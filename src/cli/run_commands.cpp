@@ -17,6 +17,7 @@
 #include "cli/state_options.h"
 #include "cli/study_commands.h"
 #include "cluster/coordinator/commands/commands.h"
+#include "cluster/coordinator/commands/existing_run.h"
 #include "cluster/coordinator/hosts/contact.h"
 #include "cluster/detached/detaching.h"
 #include "cluster/detached/freeing.h"
@@ -279,7 +280,8 @@ struct ExistingRun {
     if (!run.empty() && summary.run != run) {
       throw InputError(fmt::format("{} holds another run, {}", results.string(), summary.run));
     }
-    summary.cluster_file = cluster_file.empty() ? summary.cluster_file : cluster_file.string();
+    summary.cluster_file =
+        cluster::cluster_file_for({.results = results.empty() ? "." : results, .cluster_file = cluster_file}, summary);
     return summary;
   }
 };

@@ -1,8 +1,11 @@
 // A run's age costs nothing: what a takeover and `attach` read, how many files the hosts keep, and who counts.
 
+#include <fmt/format.h>
+
 #include "cluster/detached/detaching.h"
 #include "cluster/detached/freeing.h"
 #include "cluster/detached/warden.h"
+#include "cluster/store/parity.h"
 #include "schedules/operating.h"
 
 namespace simclock::schedules {
@@ -298,7 +301,7 @@ TEST(Age, CollectWritesNothingOffThatASilentHostMayHave) {
 }
 
 TEST(Age, OneFolderIsOneArchiveFromWhereverItIsSeen) {
-  for_each_seed(2, [](uint64_t) {
+  for_each_seed(2, [](uint64_t seed) {
     Schedule schedule(3, 3);
     last_long(schedule);
     detach(schedule);
@@ -313,7 +316,16 @@ TEST(Age, OneFolderIsOneArchiveFromWhereverItIsSeen) {
       std::filesystem::remove(invocation.results / "records/archive-id");
       return Summary{.status = "done"};
     }));
-    EXPECT_THAT(free_at(schedule, client).summary.reason, HasSubstr("no longer keep"));
+    // Only the server can show that the file is not gone from its own folder too.
+    EXPECT_THAT(free_at(schedule, client).summary.reason, HasSubstr("the same folder as server's"));
+    EXPECT_EQ(schedule.ledger().shelf.freed_epoch, 0U);
+    const bool is_shared = seed % 2 == 1;
+    if (is_shared) {
+      server.disk.restore(client.disk.back_up());
+    }
+    free_at(schedule, server);
+    free_at(schedule, client);
+    EXPECT_EQ(schedule.ledger().shelf.freed_epoch == 0, is_shared);
   });
 }
 
@@ -385,17 +397,29 @@ TEST(Age, ANewRunIsGatheredInACopyOfAnArchiveThatHasNoId) {
   });
 }
 
-TEST(Age, AnArchiveWithAnotherHistoryThanANewRunsKeepsItsOwnId) {
-  for_each_seed(2, [](uint64_t) {
+TEST(Age, AnArchiveThatIsAheadOfANewRunServesItAndKeepsTheOldResultsApart) {
+  for_each_seed(4, [](uint64_t seed) {
     Schedule schedule(3, 3);
     last_long(schedule);
-    schedule.guests.repeat = false;
+    schedule.guests.repeat = seed % 2 == 1;
     const Archives archives = free_into_two(schedule);
     schedule.finish(schedule.collect(&archives.one));
     const std::array snapshots{schedule.hosts[0]->disk.back_up(), schedule.hosts[1]->disk.back_up(),
                                schedule.hosts[2]->disk.back_up()};
+    // So that the archive has an epoch which the restored hosts never had.
+    if (schedule.guests.repeat) {
+      schedule.crash(2);
+      schedule.start_agent(2);
+    }
     schedule.run_for(5s);
     const int64_t ahead = schedule.finish(schedule.collect(&archives.other)).saved_until_ns;
+    std::map<std::string, std::string> old_results;
+    for (const std::string folder : {"records", "guests"}) {
+      for (const auto& [name, file] : archives.other.disk.files_under(in_results(folder))) {
+        old_results[fmt::format("{}/{}", folder, name)] = file->bytes;
+      }
+    }
+    ASSERT_FALSE(old_results.empty());
     schedule.audit.follows_hosts = false;
     schedule.audit.may_fork = true;
     for (const HostId host : {0, 1, 2}) {
@@ -407,8 +431,16 @@ TEST(Age, AnArchiveWithAnotherHistoryThanANewRunsKeepsItsOwnId) {
     schedule.run_for(500ms);
     ASSERT_EQ(schedule.finish(stop(schedule)).reason, "");
     const std::string run = go_on_as_new_run(schedule, archives.one, ahead);
-    EXPECT_THAT(collect_as(schedule, archives.other, run).reason, HasSubstr("holds another run"));
-    EXPECT_EQ(summary_on(archives.other).run, kRun);
+    const Summary& collected = collect_as(schedule, archives.other, run);
+    const Summary& expected = collect_as(schedule, archives.one, run);
+    EXPECT_EQ(collected.status, "interrupted") << collected.reason;
+    EXPECT_EQ(collected.saved_until_ns, expected.saved_until_ns);
+    EXPECT_EQ(collected.digest, expected.digest);
+    for (const auto& [name, bytes] : old_results) {
+      const Disk::File kept = archives.other.disk.find_synced(in_results(fmt::format("run-{}/{}", kRun, name)));
+      EXPECT_TRUE(kept && kept->synced_bytes == bytes) << name;
+    }
+    EXPECT_THAT(collect_as(schedule, archives.other, kRun).reason, HasSubstr("holds another run"));
   });
 }
 
@@ -459,6 +491,59 @@ TEST(Age, AResumeInAnArchiveMakesTheCopiesOfAnEndedRunAgain) {
     EXPECT_EQ(copies_of_final_files(schedule), schedule.ledger().wanted_copies);
     EXPECT_EQ(schedule.guests.intervals_run, intervals_run);
     EXPECT_FALSE(desk.disk.find(in_results(".copying")));
+  });
+}
+
+TEST(Age, CollectCountsNoCopyOnASilentHostOfARunAtRest) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    schedule.settings.copies = 2;
+    last_long(schedule);
+    Command& run = schedule.run();
+    await_saving(schedule, 3);
+    if (seed % 2 == 0) {
+      schedule.guests.time_for_interval = 1ms;
+    } else {
+      ++run.interrupts;
+    }
+    ASSERT_EQ(schedule.finish(run).copies, 2U);
+    HostId keeper = 0;
+    while (logs_on(*schedule.hosts[keeper], schedule.ledger().logs().back().name.substr(sizeof "records")) == 0) {
+      ++keeper;
+    }
+    schedule.crash(keeper);
+    Command& without = schedule.collect(&run.machine);
+    EXPECT_EQ(schedule.finish(without).copies, 1U);
+    EXPECT_TRUE(without.has_said(host_name(keeper) + ", which could not be asked"));
+    schedule.start_agent(keeper);
+    schedule.run_for(1s);
+    Command& with = schedule.collect(&run.machine);
+    EXPECT_EQ(schedule.finish(with).copies, 2U);
+    EXPECT_FALSE(with.has_said("could not be asked"));
+  });
+}
+
+TEST(Age, CollectNamesTheMembersThatItsClusterFileLeavesOut) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.expect_completed(schedule.run());
+    schedule.remove(0, "records/");
+    schedule.cluster_file = cluster_file_of({0});
+    EXPECT_THAT(schedule.finish(schedule.collect()).reason,
+                HasSubstr("(host2:7400): the cluster file does not list it"));
+  });
+}
+
+TEST(Age, CollectRenewsTheParityOfAnEndedRun) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(1 + seed % 2, 1 + seed % 2);
+    schedule.expect_completed(schedule.run());
+    schedule.remove(0, "parity/");
+    schedule.expect_completed(schedule.collect());
+    const Disk& disk = schedule.hosts[0]->disk;
+    for (const StoredFile& file : schedule.ledger().results()) {
+      EXPECT_TRUE(disk.find_synced(Audit::run_folder() + '/' + parity_name(file.name))) << file.name;
+    }
   });
 }
 

@@ -97,5 +97,42 @@ TEST(Detached, AStoppedRunStaysSoWhoeverMissedIt) {
   stopped_at_a_gate.expect_at_least(20);
 }
 
+TEST(Detached, AttachFollowsARunWhoseCoordinatorItCannotReach) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.intervals = 300;
+    schedule.guests.time_for_interval = 1s;
+    detach(schedule);
+    await_saving(schedule, 3);
+    Machine& desk = schedule.world.add_machine("far");
+    schedule.cut(desk, *schedule.hosts[2]);
+    Command& following = attach(schedule, &desk);
+    schedule.run_for(90s);
+    ASSERT_FALSE(schedule.ledger().outcome);
+    EXPECT_TRUE(following.is_alive()) << following.summary.reason;
+    EXPECT_GT(following.summary.saved_until_ns, 0);
+    schedule.expect_saved_to_the_end(following);
+  });
+}
+
+TEST(Detached, OfTwoResumesBesideASilentHostOneGoesOn) {
+  for_each_seed(16, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.guests.intervals = 100;
+    schedule.guests.time_for_interval = 500ms;
+    Command& run = schedule.run();
+    await_saving(schedule, 3);
+    ++run.interrupts;
+    schedule.finish(run);
+    schedule.pause(*schedule.agents[2], 1h);
+    Command& first = resume_detached(schedule);
+    schedule.run_for(1s + schedule.up_to(3s));
+    Command& second = schedule.resume();
+    schedule.finish(first);
+    schedule.finish(second);
+    expect_an_end_with_nobody_there(schedule);
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

@@ -166,6 +166,44 @@ TEST(OldDisks, AStoppedRunGoesOnInItsOwnFolderOnceItsOnlyHostHasRestarted) {
   });
 }
 
+TEST(OldDisks, ADetachedRunThatDoesNotRepeatAwaitsItsUserOnceItsOnlyHostHasRestarted) {
+  for_each_seed(6, [](uint64_t seed) {
+    Schedule schedule(1, 1);
+    make_long(schedule);
+    schedule.guests.repeat = false;
+    schedule.chance_of_a_trial = 0;
+    Machine& desk = detach(schedule).machine;
+    schedule.run_for(3s);
+    const Disk::File snapshot = schedule.hosts[0]->disk.back_up();
+    const bool has_grown = seed % 3 > 0;
+    if (has_grown) {
+      schedule.start_agent(schedule.add_host());
+      schedule.run_for(400ms);
+      ASSERT_EQ(schedule.finish(add(schedule, 1, &desk)).reason, "");
+      await_saving(schedule, 2);
+      schedule.crash(1);
+      schedule.audit.follows_hosts = false;
+      schedule.roll_back(0, snapshot);
+    } else {
+      schedule.kill_agent(0);
+    }
+    const uint64_t commits = schedule.count<Commit>();
+    schedule.start_agent(0);
+    schedule.run_for(1s);
+    EXPECT_THAT(schedule.finish(attach(schedule)).reason, HasSubstr("only host has restarted"));
+    if (seed % 3 == 2) {
+      schedule.finish(stop(schedule));
+      EXPECT_THAT(schedule.finish(schedule.resume()).reason, HasSubstr("List the run's other hosts"));
+    }
+    EXPECT_EQ(schedule.count<Commit>(), commits);
+    if (has_grown) {
+      EXPECT_THAT(schedule.finish(schedule.resume(&desk)).reason, HasSubstr("List the run's other hosts"));
+    } else {
+      schedule.expect_completed(schedule.resume(&desk));
+    }
+  });
+}
+
 TEST(OldDisks, OneOfTwoBreaksTheTieOnceItHasCaughtUpOrIfItsUserSaysSo) {
   for_each_seed(4, [](uint64_t seed) {
     const bool catches_up = seed % 2 == 0;

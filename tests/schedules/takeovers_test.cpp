@@ -252,7 +252,7 @@ TEST(Commands, AResumeIsNotOutbidByACaretakersOldCanvass) {
         std::this_thread::sleep_for(10ms);
       }
       for (HostId host = 0; host < 3; ++host) {
-        hear<Vote>(*onlooker.hosts().call(host, Ballot{.epoch = {100, 1}, .is_by_caretaker = true}, {}), {5s});
+        hear<Vote>(*onlooker.hosts().call(host, Ballot{.epoch = {100, 1}, .gives_way = true}, {}), {5s});
       }
       return Summary{};
     });

@@ -194,7 +194,7 @@ Vote HostedRun::cast(const Ballot& ballot) {
   const std::scoped_lock lock(mutex_);
   vote_file_.void_if_tampered();
   Vote vote = vote_file_.vote();
-  if (const std::scoped_lock callers_lock(callers_mutex_); ballot.is_by_caretaker && serves_command()) {
+  if (const std::scoped_lock callers_lock(callers_mutex_); ballot.gives_way && serves_command()) {
     return vote;
   }
   const std::optional<HostId> host = vote_file_.host();
@@ -207,10 +207,13 @@ Vote HostedRun::cast(const Ballot& ballot) {
     stop_work();
   }
   const DiskWait waiting(store_.folder());
+  // A ballot that only this host has seen does not show that its disk is up to date.
+  const bool stays_in_doubt =
+      vote_file_.vote().version() != last_accepted_ && undrained_hosts(vote.ledger().charter).size() == 1;
   vote_file_.save(*host, vote);
-  last_accepted_ = ballot.history ? vote.version() : last_accepted_;
+  last_accepted_ = ballot.history && !stays_in_doubt ? vote.version() : last_accepted_;
   // They have been outbid, and their machines may be gone without a word.
-  if (const std::scoped_lock callers_lock(callers_mutex_); !ballot.is_by_caretaker) {
+  if (const std::scoped_lock callers_lock(callers_mutex_); !ballot.gives_way) {
     commands_.clear();
   }
   return vote;

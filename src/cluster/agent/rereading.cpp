@@ -75,11 +75,18 @@ SoundCopies check_copies(const CopyCheck& request, const std::filesystem::path& 
       if (is_final_file(log.name)) {
         return FileStore(folder).holds_final_file(log, on_progress);
       }
-      return is_at({log.name}) || std::ranges::any_of(places_in_volumes(folder, log.name, log.length), is_at);
+      return (request.has_ended ? FileStore(folder).holds_with_parity(log, on_progress) : is_at({log.name})) ||
+             std::ranges::any_of(places_in_volumes(folder, log.name, log.length), is_at);
     });
   }
+  for (const StoredFile& volume : request.has_ended ? request.volumes : std::vector<StoredFile>{}) {
+    check(volume.name, [&](const auto&) { return FileStore(folder).holds_with_parity(volume, on_progress); });
+  }
   for (const ContentId& id : request.sent) {
-    check(sent_file_name(id), [&](const auto&) { return SentStore(folder, on_progress).holds(id); });
+    check(sent_file_name(id), [&](const auto&) {
+      const SentStore store(folder, on_progress);
+      return request.has_ended ? store.reread(id) : store.holds(id);
+    });
   }
   return sound;
 }

@@ -333,7 +333,7 @@ void Caretaker::note_setback(const Summary& summary, const Ledger& newest) {
 }
 
 CustodyChange::Result Caretaker::commit(CustodyChange change, const Canvass& found, const std::stop_token& stop) const {
-  change.is_by_caretaker = true;
+  change.gives_way = true;
   return change.commit(hosts_, found, stop);
 }
 

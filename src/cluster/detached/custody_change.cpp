@@ -65,7 +65,7 @@ CustodyChange::Result CustodyChange::commit(const AddressBook& hosts, const Canv
     if (!decide(newest_history(promises).value_or(History{}).ledger)) {
       return Result::kDeclined;
     }
-    promises = put_to_vote({epoch, std::nullopt, is_by_caretaker}, asked, hosts, found, stop);
+    promises = put_to_vote({epoch, std::nullopt, gives_way}, asked, hosts, found, stop);
   }
   std::erase_if(promises, refuses);
   History history = newest_history(promises).value_or(History{});
@@ -80,7 +80,7 @@ CustodyChange::Result CustodyChange::commit(const AddressBook& hosts, const Canv
   ledger.custody = std::move(*custody);
   ledger.custody.since = epoch.number;
   ledger.ancestors.push_back(std::exchange(ledger.version, {epoch, 1}));
-  auto accepted = put_to_vote({epoch, history, is_by_caretaker}, audience_of(ledger, promises), hosts, found, stop);
+  auto accepted = put_to_vote({epoch, history, gives_way}, audience_of(ledger, promises), hosts, found, stop);
   std::erase_if(accepted, [&](const auto& each) { return each.second.version() != ledger.version; });
   return lacking_quorum(ledger, accepted, Candidate::kIncumbent) ? Result::kNoQuorum : Result::kCommitted;
 }

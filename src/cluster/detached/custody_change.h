@@ -13,8 +13,8 @@ struct CustodyChange {
   uint32_t coordinator = 0;
   // What is to follow that ledger. Nothing if the change is not for it.
   std::function<std::optional<Custody>(const Ledger&)> decide;
-  bool outbids = false;          // A coordinator that has called an election since the canvass.
-  bool is_by_caretaker = false;  // It gives way to a command that has come since the canvass.
+  bool outbids = false;    // A coordinator that has called an election since the canvass.
+  bool gives_way = false;  // To a command that has come since the canvass.
 
   // `found` is a canvass of `hosts`. No host is disturbed unless that shows a quorum, and a ledger that the change is
   // for. It may be tried again after kNoQuorum.

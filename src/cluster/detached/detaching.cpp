@@ -93,6 +93,12 @@ class Mirror {
     invocation_.observer.on_progress(line, summary_);
   }
 
+  // For while no coordinator tells of its progress.
+  void note_clock(Instant reached) {
+    last_line_.virtual_ns = std::max(last_line_.virtual_ns, to_ns(reached));
+    last_line_.saved_until_ns = std::max(last_line_.saved_until_ns, summary_.saved_until_ns);
+  }
+
   void keep_gathering(const AddressBook& hosts) {
     if (gathering_.valid() && gathering_.wait_for(0s) == std::future_status::ready) {
       const int64_t before = gathered_at_ns_;
@@ -173,13 +179,15 @@ void await_deputy(Onlooker& onlooker) {
 void leave_to_hosts(Onlooker& onlooker, const Summary& summary) {
   Custody next{.holder = summary.ended ? Custody::Holder::kNobody : Custody::Holder::kHosts,
                .began = calendar_time() - std::chrono::duration_cast<Duration>(summary.wall_seconds * 1s)};
-  const CustodyChange change{summary.coordinator_id, [&](const Ledger& ledger) -> std::optional<Custody> {
+  const CustodyChange change{summary.coordinator_id,
+                             [&](const Ledger& ledger) -> std::optional<Custody> {
                                if (ledger.version.epoch.coordinator != summary.coordinator_id) {
                                  return std::nullopt;
                                }
                                next.term = next.term > 0 ? next.term : ledger.custody.term + 1;
                                return next;
-                             }};
+                             },
+                             false, true};
   for (; !onlooker.has_given_up(); std::this_thread::sleep_for(kLookEvery), onlooker.look_at_all()) {
     // The hosts may have acted on an earlier try whose answers were lost.
     if (next.term > 0 && onlooker.custody().began == next.began && onlooker.found().is_custody_settled()) {
@@ -237,7 +245,11 @@ Summary attach_run(const Invocation& invocation, const std::string& run) {
   remember_file_of_reader(summary, invocation, onlooker.site());
   Mirror mirror(folder, summary, invocation);
   RackCheck racks(onlooker, !invocation.cluster_file.empty(), std::bind_front(&Mirror::warn, &mirror));
-  while (!onlooker.is_over() && !onlooker.has_given_up() && invocation.interrupts() == 0) {
+  const auto has_given_up = [&] { return onlooker.has_given_up() && !onlooker.goes_on_unseen(); };
+  while (!onlooker.is_over() && !has_given_up() && invocation.interrupts() == 0) {
+    if (onlooker.goes_on_unseen()) {
+      mirror.note_clock(onlooker.found().ledger().shown_until);
+    }
     mirror.show(onlooker.bulletin(), onlooker.coordinator(), onlooker.describe_wait());
     racks.pass_on();
     mirror.keep_gathering(onlooker.hosts());
@@ -247,7 +259,7 @@ Summary attach_run(const Invocation& invocation, const std::string& run) {
   racks.conclude();
   if (!onlooker.is_over()) {
     folder.write(summary = mirror.finish());
-    if (onlooker.has_given_up()) {
+    if (has_given_up()) {
       throw std::runtime_error(onlooker.describe_standstill() + kStillLeft);
     }
     return summary;

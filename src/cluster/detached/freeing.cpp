@@ -136,6 +136,7 @@ std::string free_hosts(const Invocation& invocation, const std::string& run) {
   const std::string name = read_if_offered("/proc/sys/kernel/hostname");
   archive = {name.substr(0, name.find('\n')), without_dots(fs::absolute(results)), ensure_archive_id(results),
              archive.last_epoch};
+  request.past_ids = past_archive_ids(results);
   return change_hosts(results, cluster_file, run, request);
 }
 

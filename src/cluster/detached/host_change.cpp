@@ -1,4 +1,5 @@
 #include "cluster/detached/host_change.h"
+#include "cluster/coordinator/commands/existing_run.h"
 
 #include <fmt/format.h>
 
@@ -107,7 +108,7 @@ std::string change_hosts(const fs::path& results, const fs::path& cluster_file, 
   if (!run.empty() && run != first.run) {
     throw InputError(fmt::format("{} holds another run, {}", results.string(), first.run));
   }
-  const fs::path file = cluster_file.empty() ? fs::path(first.cluster_file) : cluster_file;
+  const fs::path file = cluster_file_for({.results = results, .cluster_file = cluster_file}, first);
   Site site = file.empty() ? Site(local_hosts(folder.hosts(), first.run)) : Site(file, results, 0, first.run);
   std::deque<size_t> positions{0};
   HindranceWatch hindrances;

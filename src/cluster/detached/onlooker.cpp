@@ -24,7 +24,15 @@ Onlooker::Onlooker(const std::filesystem::path& cluster_file, const std::filesys
 }
 
 void Onlooker::look_at_all() {
+  const Version before = found_.ledger().version;
   found_ = canvass_run(site_, {});
+  const auto hears_coordinator = [](const auto& each) { return each.second.hears_coordinator; };
+  if (found_.coordinator() || found_.hindrance()) {
+    moved_unseen_at_.reset();
+  } else if (found_.ledger().version > before && found_.has_quorum() &&
+             std::ranges::any_of(found_.answers(), hears_coordinator)) {
+    moved_unseen_at_ = WallClock::now();
+  }
   hindered_for_ = hindrances_.note(found_);
   if (const Duration timeout = found_.ledger().charter.settings.host_timeout; timeout > 0s) {
     host_timeout_ = timeout;
@@ -95,6 +103,10 @@ bool Onlooker::has_given_up() const {
   return hindered_for_ > patience || (stands_still_since_ && WallClock::now() > *stands_still_since_ + patience);
 }
 
+bool Onlooker::goes_on_unseen() const {
+  return moved_unseen_at_ && WallClock::now() < *moved_unseen_at_ + time_to_await_coordinator(host_timeout_);
+}
+
 std::string Onlooker::describe_wait() const {
   if (found_.is_with_command()) {
     return "a command is taking the run over";
@@ -102,6 +114,9 @@ std::string Onlooker::describe_wait() const {
   if (!has_quorum() || found_.hindrance()) {
     const std::string why = describe_standstill();
     return "waiting for hosts: " + why.substr(0, why.find('\n'));
+  }
+  if (goes_on_unseen()) {
+    return "the coordinator does not answer this machine, but the other hosts were last seen going on with it";
   }
   if (found_.coordinator()) {
     return coordinator() + " is taking the run over";

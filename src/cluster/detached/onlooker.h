@@ -40,6 +40,8 @@ class Onlooker {
   [[nodiscard]] bool is_over() const;
   // It has waited as long for a coordinator that can go on as one would wait for hosts.
   [[nodiscard]] bool has_given_up() const;
+  // A coordinator that this command cannot reach has lately committed something, with a majority that it can reach.
+  [[nodiscard]] bool goes_on_unseen() const;
   // The first is for as long as no coordinator reports progress, and the second for once it has given up.
   [[nodiscard]] std::string describe_wait() const;
   [[nodiscard]] std::string describe_standstill() const;
@@ -49,6 +51,7 @@ class Onlooker {
   Canvass found_;
   Duration host_timeout_{};  // As the last ledger had it.
   std::optional<WallTime> stands_still_since_;
+  std::optional<WallTime> moved_unseen_at_;
   HindranceWatch hindrances_;
   Duration hindered_for_{};
 };

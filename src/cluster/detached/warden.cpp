@@ -71,8 +71,7 @@ void Warden::look_at(const std::string& run, Watched& watched, const std::stop_t
     Custody next{Custody::Holder::kHosts, ledger.custody.term + 1, 0, calendar_time(), ledger.custody.last_word};
     return ledger.version == newest.version ? std::optional(std::move(next)) : std::nullopt;
   };
-  const CustodyChange change{
-      .coordinator = static_cast<uint32_t>(random_id()), .decide = decide, .is_by_caretaker = true};
+  const CustodyChange change{.coordinator = static_cast<uint32_t>(random_id()), .decide = decide, .gives_way = true};
   if (change.commit(site.address_book(), found, stop) == CustodyChange::Result::kCommitted) {
     watched.tried = answering;
     agent_.log(

@@ -119,7 +119,7 @@ HostAnswer EpochDriver::archive(const HostRequest& request) {
   const auto known = std::ranges::find(ledger.shelf.archives, archive.machine, &KeptFolder::machine);
   // Two commands on one machine would else keep taking each other's place.
   if (known == ledger.shelf.archives.end() || known->last_epoch < archive.last_epoch) {
-    shelver_.add(archive);
+    shelver_.add(request);
     return {};
   }
   return {has_committed_ && committed_shelf_ == ledger.shelf.revision ? HostAnswer::Kind::kDone

@@ -35,7 +35,8 @@ struct HostRequest {
   uint64_t id = 0;
   KeptFolder folder;
   uint64_t logs = 0;
-  SIMCLOCK_FIELDS(kind, host, rack, disk, id, folder, logs)
+  std::set<uint64_t> past_ids;  // Of the folder.
+  SIMCLOCK_FIELDS(kind, host, rack, disk, id, folder, logs, past_ids)
 };
 
 struct HostAnswer {

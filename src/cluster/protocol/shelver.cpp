@@ -56,6 +56,19 @@ uint32_t last_epoch_in(std::vector<KeptFolder> archives, size_t copies) {
   return 0;
 }
 
+// A folder with a new id may be a copy of the one that had its last id, or that very folder. So the two count once,
+// until the other's machine shows that it still finds the old id.
+void note_archive(std::vector<KeptFolder>& archives, const KeptFolder& archive, const std::set<uint64_t>& past_ids) {
+  if (std::ranges::count(archives, archive.folder_id, &KeptFolder::folder_id) == 0) {
+    for (KeptFolder& other : archives) {
+      other.folder_id = past_ids.contains(other.folder_id) ? archive.folder_id : other.folder_id;
+    }
+  }
+  const auto same = std::ranges::find(archives, archive.machine, &KeptFolder::machine);
+  KeptFolder& its = same != archives.end() ? *same : archives.emplace_back();
+  its = its.last_epoch < archive.last_epoch ? archive : its;
+}
+
 }  // namespace
 
 uint64_t hash_of_logs(const Ledger& ledger, uint32_t last_epoch) {
@@ -83,8 +96,8 @@ std::string describe_archives(const Ledger& ledger) {
         fmt::format("\n  {}:{} has the records before {}", archive.machine, archive.folder, end_of(archive.last_epoch));
     if (const auto [first, is_new] = machines.try_emplace(archive.folder_id, archive.machine); !is_new) {
       text += fmt::format(
-          ", but counts as the same folder as {}'s. If it is a copy on another disk, remove its records/archive-id and "
-          "`free` it again",
+          ", but counts as the same folder as {}'s. If it is a copy on another disk, remove its records/archive-id, "
+          "`free` it again, and then `free` the original",
           first->second);
     }
   }
@@ -158,10 +171,8 @@ std::optional<Shelf> Shelver::next_shelf(const History& history) const {
     std::erase_if(shelf.volumes, [this](const Volume& each) { return each.last_epoch >= volume_->first_epoch; });
     shelf.volumes.push_back(*volume_);
   }
-  for (const KeptFolder& archive : archives_) {
-    const auto same = std::ranges::find(shelf.archives, archive.machine, &KeptFolder::machine);
-    KeptFolder& its = same != shelf.archives.end() ? *same : shelf.archives.emplace_back();
-    its = its.last_epoch < archive.last_epoch ? archive : its;
+  for (const HostRequest& request : archives_) {
+    note_archive(shelf.archives, request.folder, request.past_ids);
   }
   if (const uint32_t kept = last_epoch_in(shelf.archives, ledger.wanted_copies);
       kept > shelf.freed_epoch && has_passed(history.manifest, kept)) {

@@ -29,7 +29,7 @@ class Shelver {
   void start_over();
   void on_merged(HostId host, const Merged& answer, const engine::Plan& plan);
   void on_obtained(HostId host, const Obtained& answer) { copies_.take(host, answer); }
-  void add(const KeptFolder& archive) { archives_.push_back(archive); }
+  void add(const HostRequest& archive) { archives_.push_back(archive); }
 
   // For the next ledger, which may name new files.
   [[nodiscard]] std::optional<Shelf> next_shelf(const History& history) const;
@@ -45,7 +45,7 @@ class Shelver {
   std::optional<Volume> volume_;        // That is being made.
   Hosts its_keepers_;
   Delivery copies_;
-  std::vector<KeptFolder> archives_;  // That no ledger has yet.
+  std::vector<HostRequest> archives_;  // That no ledger has yet.
 };
 
 }  // namespace simclock::cluster

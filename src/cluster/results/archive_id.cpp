@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <charconv>
+
 #include "base/anchored.h"
 #include "base/error.h"
 #include "base/serialize.h"
@@ -16,6 +18,8 @@ namespace simclock::cluster {
 namespace {
 
 constexpr std::string_view kKindOfArchiveId = "SCARCID\n";
+// An id follows in the name of an empty file, which no damage to its contents can hide.
+constexpr std::string_view kPastIdPrefix = "archive-was-";
 
 std::filesystem::path archive_id_file(const std::filesystem::path& results) {
   return records::records_folder(results) / "archive-id";
@@ -58,8 +62,23 @@ uint64_t ensure_archive_id(const std::filesystem::path& results) {
       throw;
     }
   }
-  records::sync_all({file, file.parent_path()});
-  return archive_id_of(results);
+  const uint64_t id = archive_id_of(results);
+  const std::filesystem::path trace = file.parent_path() / fmt::format("{}{:016x}", kPastIdPrefix, id);
+  create_unless_there(trace);
+  records::sync_all({file, trace, file.parent_path()});
+  return id;
+}
+
+std::set<uint64_t> past_archive_ids(const std::filesystem::path& results) {
+  std::set<uint64_t> ids;
+  for (const std::filesystem::path& file : list_folder(records::records_folder(results))) {
+    if (const std::string name = file.filename(); name.starts_with(kPastIdPrefix)) {
+      uint64_t id = 0;
+      std::from_chars(name.data() + kPastIdPrefix.size(), name.data() + name.size(), id, 16);
+      ids.insert(id);
+    }
+  }
+  return ids;
 }
 
 }  // namespace simclock::cluster

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <set>
 
 namespace simclock::cluster {
 
@@ -16,5 +17,8 @@ uint64_t archive_id_of(const std::filesystem::path& results);
 
 // Gives the folder one unless it has one. Returns once that is on disk.
 uint64_t ensure_archive_id(const std::filesystem::path& results);
+
+// Every id that the folder has had, or that the one had of which it is a copy.
+std::set<uint64_t> past_archive_ids(const std::filesystem::path& results);
 
 }  // namespace simclock::cluster

@@ -108,7 +108,7 @@ SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_s
                    machines_with_copies, recoveries, warnings, rechecked, metrics, events, corrupted, missed_events,
                    events_after_end, ended, duration_ns, checkpoint_ns, epoch, build, cluster_file, detached,
                    coordinator, verdict, checks, holds_state, state_folder, cluster_file_is_hint, cause, study_mark,
-                   discarded, state_asked_in)
+                   discarded, state_asked_in, lost_until_ns)
 SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid, rack, added)
 SIMCLOCK_JSON_KEYS(WallTimeUse, by_cause, by_guest)
 SIMCLOCK_JSON_KEYS(HostTime, workers, busy, cores)
@@ -165,6 +165,9 @@ std::string to_json_text(const Document& document, int indent) {
     }
     if (document.study_mark.empty()) {
       json.erase("study_mark");
+    }
+    if (document.lost_until_ns == 0) {
+      json.erase("lost_until_ns");
     }
     if (!document.discarded) {
       json.erase("discarded");

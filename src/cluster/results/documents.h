@@ -83,6 +83,7 @@ struct Summary {
   Tcp tcp;
   uint64_t messages_between_hosts = 0;
   int64_t saved_until_ns = 0;
+  int64_t lost_until_ns = 0;  // How far the records once reached. Left out unless they now stop sooner.
   uint32_t copies = 0;
   uint32_t machines_with_copies = 0;  // The fewest that hold any part of the results; 0 if that is not known.
   std::vector<Recovery> recoveries;

@@ -48,8 +48,17 @@ bool TapeOrigins::all_precede(const Ledger& ledger) const {
 
 void TapeOrigins::note(uint32_t epoch, const StoredFile& log) {
   if (const std::string name = epoch_name_in(log); std::exchange(names_[epoch], name) != name) {
-    records::write_json_file(file(), {{"epochs", names_}, {"checksum", checksum_of(names_)}}, write_file_durably);
+    save();
   }
+}
+
+void TapeOrigins::forget_after(uint32_t epoch) {
+  names_.erase(names_.upper_bound(epoch), names_.end());
+  save();
+}
+
+void TapeOrigins::save() const {
+  records::write_json_file(file(), {{"epochs", names_}, {"checksum", checksum_of(names_)}}, write_file_durably);
 }
 
 }  // namespace simclock::cluster

@@ -22,8 +22,11 @@ class TapeOrigins {
   // Call it before any of the log goes into a tape, and only if none has come from another epoch of that number.
   // Returns once the file is on disk.
   void note(uint32_t epoch, const StoredFile& log);
+  // Once no tape of a later epoch is left.
+  void forget_after(uint32_t epoch);
 
  private:
+  void save() const;
   [[nodiscard]] std::filesystem::path file() const;
 
   HeldFolder results_;

@@ -112,10 +112,15 @@ bool FileStore::holds(const StoredFile& file) {
 }
 
 bool FileStore::holds_final_file(const StoredFile& file, const std::function<void()>& on_progress) {
-  const fs::path path = path_inside(folder_, file.name);
   // Readers look for its table at its end, so more bytes spoil it too.
+  const auto stamp = stamp_of(path_inside(folder_, file.name));
+  return stamp && stamp->size == file.length && holds_with_parity(file, on_progress);
+}
+
+bool FileStore::holds_with_parity(const StoredFile& file, const std::function<void()>& on_progress) {
+  const fs::path path = path_inside(folder_, file.name);
   const auto stamp = stamp_of(path);
-  return stamp && stamp->size == file.length &&
+  return stamp && stamp->size >= file.length &&
          read_and_renew_parity(folder_, file.name, file.length, [&](const OnData& on_data) {
            StreamHash checksum;
            read_copy(path, 0, file.length, [&](ByteView chunk) {
@@ -509,8 +514,9 @@ void FileStore::drop_abandoned_records(const Ledger& ledger) try {
     if (!committed.contains(name)) {
       remove(name);
     } else if (const FileStamp found = stamp_of(path).value_or(FileStamp{});
-               found.names == 1 && (ending.empty() ? found.size > committed[name] : found.size >= committed[name])) {
-      // A log with a second name is shared with an adopted run, which may have committed more of it.
+               (ending.empty() ? found.size > committed[name] : found.size >= committed[name]) &&
+               !may_have_other_names(path)) {
+      // A log with a second name is shared with an adopted run or a backup, which may have committed more of it.
       cut_back(name, committed[name], ending);
     }
   }

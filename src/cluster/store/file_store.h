@@ -42,6 +42,8 @@ class FileStore {
   bool holds(const StoredFile& file);
   // The same for a final file, which no patrol reads. It trusts no stamp, and makes useless parity again.
   bool holds_final_file(const StoredFile& file, const std::function<void()>& on_progress);
+  // Reads it all, and makes its parity again if that is useless. It must not be growing.
+  bool holds_with_parity(const StoredFile& file, const std::function<void()>& on_progress);
   // The same for one that a worker has just written. Its parity is made from that reading.
   bool holds_new_piece(const StoredFile& piece);
   // Gives a pack or catalog that workers have left a second name, among the epoch's final files, and returns that.

@@ -116,9 +116,10 @@ std::vector<fs::path> VoteFile::lost_votes() const {
   return files;
 }
 
-// A host votes before it records anything.
+// A host votes before it records anything. A founder's logs are only lent by a saved state.
 bool VoteFile::has_lost_one() const {
-  return !lost_votes().empty() || (on_disk_.empty() && !list_folder(folder_ / kLogsFolder).empty());
+  return !lost_votes().empty() ||
+         (on_disk_.empty() && !founded_as(folder_) && !list_folder(folder_ / kLogsFolder).empty());
 }
 
 std::optional<Ledger> VoteFile::lost_ledger() const {

@@ -65,8 +65,8 @@ struct CaretakerNews {
 struct Ballot {
   Epoch epoch;
   std::optional<History> history;
-  bool is_by_caretaker = false;  // A host that serves a command refuses it.
-  SIMCLOCK_FIELDS(epoch, history, is_by_caretaker)
+  bool gives_way = false;  // A host that serves a command refuses it.
+  SIMCLOCK_FIELDS(epoch, history, gives_way)
 };
 
 }  // namespace simclock::cluster

@@ -54,7 +54,10 @@ struct FileCall {
 struct CopyCheck {
   std::vector<StoredFile> logs;
   std::vector<ContentId> sent;
-  SIMCLOCK_FIELDS(logs, sent)
+  // Nothing else rereads an ended run, so the agent then also renews the parity of these files and of the volumes.
+  bool has_ended = false;
+  std::vector<StoredFile> volumes;
+  SIMCLOCK_FIELDS(logs, sent, has_ended, volumes)
 };
 
 struct SoundCopies {

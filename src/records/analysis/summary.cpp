@@ -51,6 +51,7 @@ RecordsSummary read_summary(const std::filesystem::path& results) {
                         Duration{lateness.at("min").get<int64_t>()},
                         Duration{lateness.at("max").get<int64_t>()}};
     }
+    summary.lost_until = at_ns(json.value("lost_until_ns", int64_t{0}));
     summary.ended = json.value("ended", false);
     summary.hosts = json.value("hosts", 0U);
     summary.copies = json.value("copies", 0U);

@@ -23,6 +23,7 @@ struct RecordsSummary {
   bool ended = false;
   uint32_t hosts = 0;
   uint32_t copies = 0;
+  Instant lost_until;  // How far the records reached before `collect` found some lost.
 };
 
 // Throws DamagedRecords.

@@ -217,29 +217,31 @@ def undone_on_disks(rig, hosts):
     )
 
 
-@open_bug("the archive has another epoch under a number that the new run uses")
 def test_a_new_run_is_collected_in_an_archive_that_was_ahead_of_it(make_rig):
     def save_more(run, beyond_ns):
         until(run, lambda line: line["saved_until_ns"] > beyond_ns).process.terminate()
         return run.wait(1).summary
 
-    with on_the_way():
-        rig = make_rig(3)
-        started = detach(rig, TALKERS, host_timeout="1h")
-        wait_for(lambda: rig.collect(started.dir).wait(None).summary["saved_until_ns"] > 0, "some records")
-        one, other = (free_on(rig, machine, started.summary["run"]) for machine in ("one", "other"))
-        rig.command("stop", one.dir, one.dir).wait()
-        stopped_ns = rig.collect(one.dir).wait().summary["saved_until_ns"]
-        with undone_on_disks(rig, rig.hosts):
-            ahead_ns = save_more(rig.resume(other.dir), stopped_ns + 1e9)["saved_until_ns"]
-        new = save_more(rig.resume(one.dir, as_new_run=True), ahead_ns)["run"]
-    rig.collect(other.dir, run=new).wait()
+    rig = make_rig(3)
+    started = detach(rig, TALKERS, host_timeout="1h")
+    wait_for(lambda: rig.collect(started.dir).wait(None).summary["saved_until_ns"] > 0, "some records")
+    one, other = (free_on(rig, machine, started.summary["run"]) for machine in ("one", "other"))
+    rig.command("stop", one.dir, one.dir).wait()
+    stopped_ns = rig.collect(one.dir).wait().summary["saved_until_ns"]
+    with undone_on_disks(rig, rig.hosts):
+        ahead_ns = save_more(rig.resume(other.dir), stopped_ns + 1e9)["saved_until_ns"]
+    new = save_more(rig.resume(one.dir, as_new_run=True), ahead_ns)["run"]
+    old_output = other.stdout("g0")
+    assert rig.collect(other.dir, run=new).wait().summary["digest"] == rig.collect(one.dir).wait().summary["digest"]
+    other.verify()
+    kept = other.dir / f"run-{started.summary['run']}"
+    rig.tool("verify", kept)
+    assert (kept / "guests/g0/stdout").read_text() == old_output
 
 
-@open_bug("a restored disk looks just like that of a host which has only restarted")
 def test_a_detached_run_does_not_go_on_from_a_disk_of_when_it_had_one_host(simclock, make_rig):
     clock = {"cpu": "measured", "run": ["sh", "-c", "while sleep 0.01; do date +%s.%N; done"], "expect": "running"}
-    with on_the_way(), simclock.held_at(1) as gate:
+    with simclock.held_at(1) as gate:
         rig = make_rig(2)
         first, both = rig.cluster_file([0]), rig.file
         rig.file = first
@@ -252,4 +254,26 @@ def test_a_detached_run_does_not_go_on_from_a_disk_of_when_it_had_one_host(simcl
             further.process.terminate()
             saved = further.wait(1).stdout("g")
             rig.kill_agent(1)
-    assert attach(rig, started).wait(None).stdout("g")[: len(saved)] in (saved, "")
+    assert "only host" in rig.resume(started.dir, cluster=first).wait(1).said
+    watcher = rig.command("attach", *[simclock.fresh_path("new")] * 2, run=started.summary["run"])
+    until(watcher, lambda line: "only host has restarted" in line["note"]).process.terminate()
+    assert watcher.wait(None).summary["virtual_seconds"] <= 1
+    assert started.stdout("g") == saved
+
+
+@open_bug("host0 breaks the tie of the last two voters, so it may have gone on alone")
+def test_two_sound_hosts_of_three_go_on_without_the_third(make_rig):
+    def members():
+        return {host["name"] for host in watcher.hosts if host["state"] == "member"}
+
+    with on_the_way():
+        rig = make_rig(3)
+        watcher = attach(rig, detach(rig, TALKERS))
+        until(watcher, lambda line: line["saved_until_ns"] > 0)
+        rig.kill_agent(2)
+        wait_for(lambda: members() == {"host0", "host1"}, "two voters")
+        reached_ns = watcher.progress[-1]["virtual_ns"]
+        until(watcher, lambda line: line["saved_until_ns"] > reached_ns)
+        rig.kill_agent(0)
+        rig.start_agent(2)
+    rig.command("stop", watcher.dir, watcher.dir).wait()

@@ -9,6 +9,7 @@ import pytest
 from support.disk_faults import DiskFault, rot
 from support.harness import wait_for
 from support.host_folders import folder_of, killed_at_the_gate
+from support.lost_copies import check_that_only_the_loss_fails
 from support.rot import collected_from_another_logs_frames, noisy, parity_of, with_anothers_log, zero
 from support.talkers import talkers
 
@@ -174,4 +175,4 @@ def test_collect_that_lacks_a_log_claims_no_more_than_it_shows(simclock, make_ri
         next(folder_of(rig, host, run).glob("records/000001*host0.log")).unlink()
     again = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait(1)
     assert again.summary["saved_until_ns"] <= 2e9
-    again.verify()
+    check_that_only_the_loss_fails(simclock, again.dir)

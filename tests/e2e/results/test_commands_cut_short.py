@@ -64,7 +64,8 @@ def test_status_of_a_finished_run_gives_the_summarys_figures(simclock):
     )
 
 
-def test_a_hangup_before_the_first_summary_of_a_run_from_a_state_leaves_a_folder_that_run_takes(simclock):
+@pytest.mark.parametrize("has_voted", [True, False])
+def test_a_hangup_before_the_first_summary_of_a_run_from_a_state_leaves_a_folder_that_run_takes(simclock, has_voted):
     scenario = simclock.scenario_file(
         {"duration": "3s", "guests": {"a": {"run": ["sh", "-c", "echo a; sleep 2; echo b"]}}}
     )
@@ -76,4 +77,8 @@ def test_a_hangup_before_the_first_summary_of_a_run_from_a_state_leaves_a_folder
     wait_for(lambda: fault.has_struck and [*folder.glob("agents/*/runs/*/vote")], "the first election")
     run.process.send_signal(signal.SIGHUP)
     run.wait(-signal.SIGHUP)
+    if not has_voted:
+        # As if the hang-up had come a moment sooner, when the agent had only the state's logs.
+        for file in [*folder.glob("agents/*/runs/*/vote"), *folder.glob("agents/*/runs/*/ledger")]:
+            file.unlink()
     assert Run(simclock, folder, words).wait().stdout("a") == "a\nb\n"

@@ -109,6 +109,13 @@ def test_a_moved_study_keeps_its_hosts_though_another_has_taken_its_place(simclo
     assert [len(live_glob(tmp_path / name, "data?/runs/*")) for name in ["first", "second"]] == [0, 2]
 
 
+def test_stop_finds_the_hosts_of_a_moved_studys_run(simclock, tmp_path):
+    simclock.run(WRITER, out=tmp_path / "study", seeds="1", cluster=start_cluster(simclock, tmp_path, 2))
+    (tmp_path / "study").rename(tmp_path / "old")
+    assert "not started with --detach" in simclock("stop", "old/seed-1", status=2).stderr
+    assert "no longer running" in simclock("hosts", "old/seed-1", "drain", "host1", status=1).stderr
+
+
 def run_that_drains(rig, simclock, drained):
     def change(*words):
         Run(simclock, simclock.fresh_path("change"), ["hosts", run.dir, *words], rig._inside(DESKS[0])).wait()
@@ -165,6 +172,15 @@ def test_an_added_host_that_was_drained_and_is_gone_for_good_can_be_given_up(mak
     run = run_that_drains(rig, simclock, 3)
     rig.kill_agent(3)
     for cluster, status in [(rig.file, 1), (None, 1), (rig.file, 0)]:
+        assert rig.address(3) in rig.command("discard", run.dir, run.dir, cluster=cluster, yes=True).wait(status).said
+
+
+def test_an_added_member_that_is_gone_for_good_can_be_given_up(make_rig, simclock):
+    rig = make_rig(4)
+    other = rig.cluster_file([0, 2])
+    run = run_that_drains(rig, simclock, 1)
+    rig.kill_agent(3)
+    for cluster, status in [(other, 1), (None, 1), (rig.file, 1), (other, 0)]:
         assert rig.address(3) in rig.command("discard", run.dir, run.dir, cluster=cluster, yes=True).wait(status).said
 
 

@@ -54,6 +54,37 @@ def test_tidying_empties_no_file_with_another_name_where_links_are_not_counted(s
     assert fetched(rig, run) == DATA
 
 
+def test_no_log_is_cut_back_under_a_backup_where_links_are_not_counted(simclock, make_rig):
+    rig = rig_without_link_counts(make_rig, 1)
+    with simclock.held_at(1):
+        run = rig.start(SCENARIO, host_timeout="60s", checkpoint_every="50ms")
+        wait_for(lambda: any(line["checkpoint_ns"] == 1e9 for line in run.progress), "the checkpoint")
+        run.process.kill()
+        run.wait(None)
+        rig.kill_agent(0)
+    (log,) = live_glob(rig.data(0), "runs/*/records/000001-*host0.log")
+    backup = rig.data(0).parent / "backup"
+    backup.hardlink_to(log)
+    with backup.open("ab") as file:
+        file.write(b"what a later ledger of the backup names" * 1000)
+    contents = backup.read_bytes()
+    rig.start_agent(0, ["env", f"LD_PRELOAD={BUILD}/tests/checker/libuncounted_links.so"])
+    rig.resume(run.dir).wait()
+    assert backup.read_bytes() == contents
+
+
+def test_a_new_run_makes_lost_final_files_again(simclock, make_rig):
+    rig = make_rig(2)
+    run = rig.start(SCENARIO).wait()
+    packs = [pack for host in rig.hosts for pack in live_glob(rig.data(host), "runs/*/files/*/pack-*")]
+    assert packs
+    for pack in packs:
+        pack.unlink()
+    again = rig.resume(simclock.fresh_path("new"), run=run.summary["run"], as_new_run=True).wait()
+    assert again.summary["digest"] == run.summary["digest"]
+    assert fetched(rig, again) == DATA
+
+
 def test_a_new_run_shares_no_file_with_the_old_one_where_links_are_not_counted(simclock, make_rig):
     rig = rig_without_link_counts(make_rig, 1)
     with simclock.held_at(1):

@@ -11,7 +11,8 @@ import subprocess
 import pytest
 
 from support.harness import wait_for
-from support.open_bugs import on_the_way, open_bug
+from support.lost_copies import check_that_only_the_loss_fails
+from support.open_bugs import on_the_way
 from support.printing import shell
 from support.releases import RELEASED
 
@@ -100,7 +101,7 @@ def test_what_collect_shows_of_a_log_that_is_partly_lost_verifies(simclock):
         for parity in rest.glob("agents/*/runs/*/parity"):
             shutil.rmtree(parity)
         assert "reach only" in simclock("collect", rest, run=run.summary["run"], status=1).stderr
-    simclock("verify", rest)
+    check_that_only_the_loss_fails(simclock, rest)
 
 
 @pytest.mark.parametrize("latency", ["20ms", "300ms"])
@@ -126,18 +127,24 @@ def test_a_folder_that_is_collected_after_a_loss_shows_just_what_is_whole(simclo
     shown_ns = round(run.summary["virtual_seconds"] * 1e9)
     assert 2e9 <= shown_ns <= 3e9
     assert [row["sent_ns"] for row in run.trace()] == [row["sent_ns"] for row in whole if row["sent_ns"] < shown_ns]
-    run.verify()
+    check_that_only_the_loss_fails(simclock, run.dir)
 
 
-@open_bug("`verify` holds a folder only to what its manifest and summary say now")
-def test_verify_tells_of_saved_records_that_collect_has_written_off(simclock):
-    with on_the_way():
-        run = simclock.run({"duration": "3s", "guests": {"g": shell("date; sleep 2; date")}}, hosts=2, cores=1)
-        for file in [*run.dir.glob("records/*.tape"), *run.dir.glob("agents/*/runs/*/records/*-host*.log")]:
-            os.truncate(file, 0)
+def test_verify_fails_for_saved_records_that_collect_has_written_off_until_they_are_back(simclock):
+    run = simclock.run({"duration": "3s", "guests": {"g": shell("date; sleep 2; date")}}, hosts=2, cores=1)
+    logs = {log: log.read_bytes() for log in run.dir.glob("agents/*/runs/*/records/*-host*.log")}
+    for file in [*run.dir.glob("records/*.tape"), *logs]:
+        os.truncate(file, 0)
+    for _ in range(2):
         assert "reach only" in simclock("collect", run.dir, status=1).stderr
-    verified = simclock("verify", run.dir, status=None)
-    assert verified.returncode == 1 or "reach only" in verified.stdout + verified.stderr
+        simclock("verify", run.dir, status=1)
+    simclock("resume", run.dir, status=1)
+    simclock("verify", run.dir, status=1)
+    for log, contents in logs.items():
+        log.write_bytes(contents)
+    simclock("collect", run.dir)
+    assert "lost_until_ns" not in run.summary
+    run.verify()
 
 
 def test_an_interrupted_run_lists_the_events_that_have_happened(simclock):

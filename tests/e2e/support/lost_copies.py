@@ -1,5 +1,6 @@
 """Runs that are down to one copy."""
 
+import json
 import os
 from pathlib import Path
 
@@ -58,3 +59,12 @@ def without_host0s_log_or_the_file_that_g1_read(simclock, rig, shared):
     forget_outlines(run)
     (shared / "data").write_text("other\n")
     return run
+
+
+def check_that_only_the_loss_fails(simclock, folder):
+    verified = simclock("verify", folder, status=1)
+    assert "`collect` found them only up to" in verified.stdout + verified.stderr
+    summary = json.loads((folder / "summary.json").read_text())
+    del summary["lost_until_ns"]
+    (folder / "summary.json").write_text(json.dumps(summary))
+    simclock("verify", folder)

@@ -57,8 +57,8 @@ void Storm::free_hosts() {
         archive_[fmt::format("{}/{}", kResults, name)] = file->bytes;
       }
     }
-    // As the manual says to for a copy that is to count as another archive.
-    archive_.erase(fmt::format("{}/records/archive-id", kResults));
+    // Each desk's folder is to count as an archive that it has filled itself.
+    std::erase_if(archive_, [](const auto& file) { return file.first.find("/records/archive-") != std::string::npos; });
   });
   if (random_.chance(0.7)) {
     schedule_.run_until([this] { return running({kFree}).empty(); }, 5s);

@@ -50,11 +50,18 @@ void take_back_outlived_failure(Summary& summary, const Ledger& newest, const st
 }
 
 // What seems lost may be sound on a host that could not be asked.
-std::string with_absent_hosts(const std::string& loss, const AddressBook& hosts, const std::vector<Contact>& contacts) {
+std::string with_absent_hosts(const std::string& loss, const Site& site, const std::vector<Contact>& contacts) {
+  const AddressBook& hosts = site.address_book();
   std::string absent;
   for (HostId host = 0; host < contacts.size(); ++host) {
     if (const HostAddress address = hosts.address_of(host); !contacts[host].channel && !address.host.empty()) {
       absent += fmt::format("\n{} ({}): {}", host_name(host), address.text(), contacts[host].problem);
+    }
+  }
+  for (const auto& [host, disk] : undrained_hosts(site.ledger().charter)) {
+    const HostAddress& address = site.ledger().charter.hosts[host].address;
+    if (!hosts.is_local && !address.host.empty() && (host >= contacts.size() || hosts.address_of(host).host.empty())) {
+      absent += fmt::format("\n{} ({}): the cluster file does not list it", host_name(host), address.text());
     }
   }
   return absent.empty() ? loss : loss + ", unless they are on a host that could not be used:" + absent;
@@ -142,7 +149,7 @@ std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger,
     }
     gatherer.catch_up(ledger, site.address_book(), log_sources, {});
   } catch (const LogUnavailable& error) {
-    loss = ": " + with_absent_hosts(error.what(), site.address_book(), contacts);
+    loss = ": " + with_absent_hosts(error.what(), site, contacts);
     writes_off = is_loss_proven(ledger, contacts, summary);
     ledger.outcome.reset();
     summary.copies = 1;
@@ -174,6 +181,7 @@ std::optional<std::string> gather_saved(RecordGatherer& gatherer, Ledger ledger,
   }
   summary.status = "failed";
   summary.cause = FailureCause::kLostRecords;
+  summary.lost_until_ns = std::max(summary.lost_until_ns, to_ns(promised));
   summary.reason = fmt::format("records were saved until {}, but reach only {} now{}",
                                scenario::format_duration(promised.time_since_epoch()),
                                scenario::format_duration(shown.until.time_since_epoch()), loss);
@@ -372,7 +380,7 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
     const std::string loss = log_of_other_history ? "the run has two histories, and of the other, " +
                                                         describe_lost_file(*log_of_other_history)
                                                   : describe_lost_file(kLastLedger);
-    failure = "more was saved than this, but " + with_absent_hosts(loss, site.address_book(), contacts);
+    failure = "more was saved than this, but " + with_absent_hosts(loss, site, contacts);
     add_finding(summary, *failure);
   }
   if (const auto other = find_other_history(ledger, votes, is_repeatable(setup.scenario))) {

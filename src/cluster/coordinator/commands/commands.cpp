@@ -171,6 +171,15 @@ std::map<HostId, std::string> hosts_of_broken_history(const std::vector<Contact>
   return lacking_quorum(whole, votes) ? decltype(problems){} : problems;
 }
 
+// `hosts add` notes a member there without touching the summary.
+bool lists_member_beyond(const ResultsFolder& folder, const Charter& charter) try {
+  const std::vector<HostEntry> entries = folder.hosts();
+  return std::any_of(entries.begin() + std::min(entries.size(), charter.hosts.size()), entries.end(),
+                     [](const HostEntry& entry) { return entry.added && entry.state == "member"; });
+} catch (const InputError&) {
+  return false;  // A damaged hosts.json is written anew.
+}
+
 // Leaves in `summary` what it has learnt, if it throws.
 Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Resumption& resumption, Summary& summary) {
   Site site = site_of(folder, invocation, summary);
@@ -251,7 +260,12 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
     }
   }
   try {
-    const Remains remains{setup.setup, as_found, surveyed, gatherer, resumption.is_by_deputy};
+    const Remains remains{setup.setup,
+                          as_found,
+                          surveyed,
+                          gatherer,
+                          resumption.is_by_deputy,
+                          lists_member_beyond(folder, newest.charter)};
     beginning.recalled = recall_clerks_history(remains);
     beginning.seed = choose_seed(remains, beginning.recalled, resumption.as_new_run, summary);
   } catch (const CannotResume&) {

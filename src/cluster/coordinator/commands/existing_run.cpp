@@ -10,6 +10,7 @@
 #include "cluster/coordinator/reporting/account.h"
 #include "cluster/coordinator/resuming/history_choice.h"
 #include "cluster/results/archive_id.h"
+#include "cluster/results/earlier_run.h"
 #include "cluster/results/kept_setup.h"
 #include "cluster/results/set_aside.h"
 #include "cluster/store/disk.h"
@@ -47,29 +48,59 @@ size_t count_unheard_hosts(const ResultsFolder& folder, const Site& site, const 
   return summary.hosts;  // hosts.json is damaged, or the cluster file is gone.
 }
 
-// A run that `resume --as-new-run` has made counts on the old one's archives, of which only one has seen its id.
-bool is_archive_inherited_by(const std::string& run, const ResultsFolder& folder, const Invocation& invocation,
-                             Summary summary) {
-  summary.run = run;
-  if (summary.ended || summary.cluster_file.empty() || !fs::exists(records::records_folder(folder.path()))) {
-    return false;
-  }
-  Site site = site_of(folder, invocation, summary);
-  const std::vector<Contact> contacts = site.survey_run();
+// Whether the ledger goes on from all that the folder has. It cannot get its old id back, so all that would refuse it
+// later must do so now.
+bool precedes(const ResultsFolder& folder, const Summary& summary, const Site& site,
+              const std::vector<Contact>& contacts, bool is_listed) {
   const Ledger& ledger = site.ledger();
-  // A copy has no id that the ledger knows if its user has removed that, or if a release up to 0.15.0 made the archive.
-  const bool is_listed =
-      std::ranges::count(ledger.shelf.archives, archive_id_of(folder.path()), &KeptFolder::folder_id) > 0;
-  const bool may_be_copy = ledger.shelf.freed_epoch > 0 && !summary.holds_state;
-  if (!(is_listed || may_be_copy) || !TapeOrigins(folder.path()).all_precede(ledger) ||
-      find_forgotten_records(ledger, summary)) {
+  if (summary.ended || !TapeOrigins(folder.path()).all_precede(ledger) || find_forgotten_records(ledger, summary)) {
     return false;
   }
-  // The folder cannot get its old id back, so all that would refuse it later must do so now.
   const Setup setup = site.fetch_setup(contacts);
   RecordGatherer gatherer(folder.path(), setup.scenario);
   gatherer.close();
   return !gatherer.conflict_with(ledger) && (is_listed || !gatherer.lack_of_freed_records(ledger));
+}
+
+// A run that `resume --as-new-run` has made counts on the old one's archives, of which only one has seen its id.
+// Returns the folder's summary under that id, if it is one of the others.
+std::optional<Summary> inherit_archive(const std::string& run, const ResultsFolder& folder,
+                                       const Invocation& invocation, Summary summary) {
+  if (goes_on_from(summary, run) || summary.cluster_file.empty() ||
+      !fs::exists(records::records_folder(folder.path())) || (summary.ended && !has_archive_id(folder.path()))) {
+    return std::nullopt;
+  }
+  Summary named = summary;
+  named.run = run;
+  Site site = site_of(folder, invocation, named);
+  const std::vector<Contact> contacts = site.survey_run();
+  const Shelf& shelf = site.ledger().shelf;
+  const auto listed = std::ranges::find(shelf.archives, archive_id_of(folder.path()), &KeptFolder::folder_id);
+  const bool is_listed = listed != shelf.archives.end();
+  // A copy has no id that the ledger knows if its user has removed that, or if a release up to 0.15.0 made the archive.
+  const bool may_be_copy = shelf.freed_epoch > 0 && !summary.holds_state;
+  if (!is_listed && !may_be_copy) {
+    return std::nullopt;
+  }
+  if (!precedes(folder, summary, site, contacts, is_listed)) {
+    // `free` has checked the folder against this very ledger's logs, up to the epoch that it lists.
+    uint32_t last_common = 0;
+    for (const KeptFolder& archive : is_listed ? shelf.archives : std::vector<KeptFolder>{}) {
+      last_common = std::max(last_common, archive.folder_id == listed->folder_id ? archive.last_epoch : 0);
+    }
+    if (last_common < std::max(shelf.freed_epoch, 1U) || summary.holds_state) {
+      return std::nullopt;
+    }
+    const fs::path kept = keep_earlier_run(folder.path(), summary.run, last_common);
+    summary = {.run = summary.run, .hosts = summary.hosts, .cluster_file = summary.cluster_file};
+    add_warning(
+        summary,
+        fmt::format(
+            "the folder had records of run {} that this run did not go on from, so that run's results are now in {}",
+            summary.run, kept.string()));
+  }
+  describe_new_id(summary, run);
+  return summary;
 }
 
 }  // namespace
@@ -92,11 +123,11 @@ Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const 
   }
   Summary summary = folder.summary().value_or(Summary{.run = run, .hosts = local_hosts});
   if (!run.empty() && summary.run != run) {
-    if (!is_archive_inherited_by(run, folder, invocation, summary)) {
+    const std::optional<Summary> inherited = inherit_archive(run, folder, invocation, summary);
+    if (!inherited) {
       throw InputError(fmt::format("{} holds another run, {}", invocation.results.string(), summary.run));
     }
-    describe_new_id(summary, run);
-    folder.write(summary);
+    folder.write(summary = *inherited);
   }
   // A coordinator that crashed may have announced more than its last summary says.
   summary.saved_until_ns = std::max(summary.saved_until_ns, folder.last_progress().saved_until_ns);

@@ -72,12 +72,12 @@ void remember_silent_hosts(const ResultsFolder& folder, const Site& site, const 
 }
 
 // Whether a user who names a cluster file means to do without that host. No file ever had an added one, so its absence
-// shows nothing until it has been drained and an earlier try has named it.
-bool is_given_up(const HostAddress& address, const Site& site, const std::vector<HostEntry>& entries,
-                 bool is_later_try) {
+// shows nothing until an earlier try has named it. Unless it was drained, the file must also be made for the purpose.
+bool is_given_up(const HostAddress& address, const Site& site, const std::vector<HostEntry>& entries, bool is_later_try,
+                 bool is_runs_own_file) {
   const auto entry = std::ranges::find(entries, address.text(), &HostEntry::address);
   return !is_in_file(site, address) && entry != entries.end() &&
-         (!entry->added || (entry->state == "drained" && is_later_try));
+         (!entry->added || (is_later_try && (entry->state == "drained" || !is_runs_own_file)));
 }
 
 // `more` is added to the reason why a file cannot be had.
@@ -173,19 +173,22 @@ std::string discard_run(const fs::path& results, Summary summary, const fs::path
   }
   discard_on_hosts(site.address_book(), contacts);
   const std::vector<HostEntry> entries = hosts_known_to(folder);
+  std::error_code gone;
+  const bool is_runs_own_file = fs::equivalent(file, cluster_file_for({.results = results}, summary), gone);
   std::string problems;
   bool is_done = true;
   for (HostId host = 0; host < contacts.size(); ++host) {
     const HostAddress address = site.address_book().address_of(host);
     if (!address.host.empty() && !contacts[host].problem.empty()) {
       problems += fmt::format("\n{} ({}): {}", host_name(host), address.text(), contacts[host].problem);
-      is_done &= !cluster_file.empty() && !contacts[host].channel && is_given_up(address, site, entries, is_later_try);
+      is_done &= !cluster_file.empty() && !contacts[host].channel &&
+                 is_given_up(address, site, entries, is_later_try, is_runs_own_file);
     }
   }
   if (!is_done) {
     throw std::runtime_error(
         fmt::format("run {} is gone from the hosts that answer. Discard it again once these do, with --cluster if one "
-                    "was added. If one is gone for good, give --cluster a file that leaves it out:{}",
+                    "was added. If one is gone for good, give --cluster a new file that leaves it out:{}",
                     summary.run, problems));
   }
   return problems;

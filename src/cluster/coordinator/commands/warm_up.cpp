@@ -257,6 +257,8 @@ class SavedState {
     std::vector<fs::path> folders;
     for (HostId host = 0; host < hosts.addresses.size(); ++host) {
       anchored::create_directories(folders.emplace_back(host_folder(results, host, hosts.run)));
+      // Or the logs would pass for those of a host that has lost its vote.
+      mark_founder(folders.back(), {host});
     }
     for (const auto& [host, loan] : loans) {
       take_loan(loan, site_->address_book(), folders[host]);

@@ -29,6 +29,15 @@ std::map<HostId, SoundCopies> ask(const AddressBook& address_book, const std::ve
   return answers;
 }
 
+std::string describe_shortage(const std::string& file, const Hosts& holders, const Hosts& unknown) {
+  const std::string found = holders.empty() ? fmt::format("no host still has a copy of {} that is whole", file)
+                                            : fmt::format("only {} still {} a copy of {}", host_names(holders),
+                                                          holders.size() > 1 ? "have" : "has", file);
+  return unknown.empty()
+             ? found
+             : fmt::format("{}, unless there is one on {}, which could not be asked", found, host_names(unknown));
+}
+
 }  // namespace
 
 Hosts answering_hosts(const std::vector<Contact>& contacts) {
@@ -45,13 +54,21 @@ std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup
                                         const std::vector<Contact>& contacts) {
   const Hosts members = ledger.members();
   const Hosts hosts = answering_hosts(contacts);
-  if (members.size() < 2 || !std::ranges::includes(hosts, members)) {
+  // A run that goes on replaces a silent host's copies itself, and keeps up its own parity.
+  const bool goes_on =
+      !ledger.outcome && (ledger.custody.is_with_hosts() ||
+                          std::ranges::any_of(contacts, [](const Contact& each) { return each.facts.is_at_work; }));
+  if (members.size() < (ledger.outcome ? 1 : 2) || (goes_on && !std::ranges::includes(hosts, members))) {
     return std::nullopt;
   }
   // By the logs themselves, which a run that goes on may merge again meanwhile.
-  const CopyCheck request{ledger.with_final_files(ledger.logs_on_hosts()), sent_apart(setup.bundle)};
+  CopyCheck request{ledger.with_final_files(ledger.logs_on_hosts()), sent_apart(setup.bundle),
+                    ledger.outcome.has_value()};
+  std::ranges::transform(ledger.shelf.volumes, std::back_inserter(request.volumes), &Volume::file);
   const std::map<HostId, SoundCopies> answers = ask(address_book, {hosts.begin(), hosts.end()}, request);
-  if (!std::ranges::all_of(members, [&](HostId host) { return answers.contains(host); })) {
+  Hosts unknown = members;
+  std::erase_if(unknown, [&](HostId host) { return answers.contains(host); });
+  if (goes_on && !unknown.empty()) {
     return std::nullopt;
   }
   CopySurvey survey;
@@ -64,9 +81,7 @@ std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup
     }
     survey.count.add_file(holders, [&](HostId host) { return contacts[host].facts.capacity.machine; });
     if (holders.size() < std::min<size_t>(members.size(), ledger.wanted_copies) && !survey.shortage) {
-      survey.shortage = holders.empty() ? fmt::format("no host still has a copy of {} that is whole", shown_as)
-                                        : fmt::format("only {} still {} a copy of {}", host_names(holders),
-                                                      holders.size() > 1 ? "have" : "has", shown_as);
+      survey.shortage = describe_shortage(shown_as, holders, unknown);
     }
   };
   for (const StoredFile& log : request.logs) {

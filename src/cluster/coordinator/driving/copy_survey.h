@@ -17,7 +17,8 @@ struct CopySurvey {
   std::optional<std::string> shortage;  // Names a file of which fewer than two have a sound copy.
 };
 
-// Has the hosts read all that the ledger's results rest on. Nothing is known unless all its members answer.
+// Has the hosts read all that the ledger's results rest on. A copy on a silent member does not count. Nothing is
+// known if a member is silent while the run goes on.
 std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup, const AddressBook& address_book,
                                         const std::vector<Contact>& contacts);
 

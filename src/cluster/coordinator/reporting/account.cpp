@@ -17,6 +17,7 @@ namespace simclock::cluster {
 namespace {
 
 constexpr size_t kMostListed = 5;
+constexpr const char* kGoesOnFrom = "this run goes on from run ";
 constexpr const char* kStays = "stays as it was first taken; this release would give";
 
 std::string list_some(std::vector<std::string> items, const char* separator) {
@@ -81,7 +82,11 @@ void add_finding(Summary& summary, const std::string& finding) {
 }
 
 void describe_new_id(Summary& summary, const std::string& run) {
-  add_warning(summary, "this run goes on from run " + std::exchange(summary.run, run));
+  add_warning(summary, kGoesOnFrom + std::exchange(summary.run, run));
+}
+
+bool goes_on_from(const Summary& summary, const std::string& run) {
+  return std::ranges::count(summary.warnings, kGoesOnFrom + run) > 0;
 }
 
 void describe_scenario(Summary& summary, const scenario::Scenario& scenario) {
@@ -104,6 +109,9 @@ void describe_shown(Summary& summary, const Shown& shown) {
   summary.packets = {totals.sent, totals.delivered, totals.dropped};
   summary.lateness_ns = {totals.least_lateness.count(), totals.most_lateness.count()};
   summary.virtual_seconds = in_seconds(shown.until.time_since_epoch());
+  if (shown.until >= std::min(at_ns(summary.lost_until_ns), shown.run_end)) {
+    summary.lost_until_ns = 0;
+  }
   // A spare copy's summary is only that of an earlier coordinator. And one without a folder may have announced more
   // than the end, which idle workers run past.
   const bool may_have_had_more = shown.is_in_folder && shown.until < shown.run_end;

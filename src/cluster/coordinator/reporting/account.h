@@ -16,6 +16,7 @@ bool add_warning(Summary& summary, const std::string& warning);
 // A warning that holds only until the next `collect` has looked again.
 void add_finding(Summary& summary, const std::string& finding);
 void describe_new_id(Summary& summary, const std::string& run);
+bool goes_on_from(const Summary& summary, const std::string& run);
 void describe_scenario(Summary& summary, const scenario::Scenario& scenario);
 void describe_shown(Summary& summary, const Shown& shown);
 // The one place that says how many copies there are. `count` is missing while they have not been counted.

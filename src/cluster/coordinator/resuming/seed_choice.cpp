@@ -60,17 +60,28 @@ bool lack_copies(const std::vector<Contact>& contacts, const Ledger& ledger) {
 // that has run since its last ledger, and so does a results folder whose coordinator saw that epoch and no more saved.
 // One from when it had a single host is as doubtful, but does harm only if the run would not record the same again.
 void require_second_witness(const Remains& remains, const Ledger& ledger, const Summary& summary) {
-  const bool folder_agrees = summary.epoch >= last_proven_commit(ledger).value_or(ledger.version).epoch.number &&
-                             !find_forgotten_records(ledger, summary);
+  // A deputy's folder is on the disk that is in doubt.
+  const bool has_word =
+      !remains.is_by_deputy && !remains.knows_of_further_host && !find_forgotten_records(ledger, summary);
+  const bool folder_agrees =
+      has_word && summary.epoch >= last_proven_commit(ledger).value_or(ledger.version).epoch.number;
   // A folder hears of no epochs once it has left the run to its host. A later command in it would have noted one.
-  const bool was_left_alone = ledger.custody.holder != Custody::Holder::kCommand && summary.epoch > 0 &&
-                              summary.hosts == 1 && !find_forgotten_records(ledger, summary);
+  const bool was_left_alone =
+      has_word && ledger.custody.holder != Custody::Holder::kCommand && summary.epoch > 0 && summary.hosts == 1;
   const bool may_fork_alone = undrained_hosts(ledger.charter).size() == 1 && !remains.address_book.is_local &&
                               !was_left_alone && !is_repeatable(remains.setup.scenario) && !ledger.outcome;
-  if (folder_agrees || !(may_fork_alone || rests_on_one_of_two(ledger, votes_of(remains.contacts)))) {
+  // A caretaker has seen to the other case before it starts a deputy.
+  const bool may_fork_in_two = !remains.is_by_deputy && rests_on_one_of_two(ledger, votes_of(remains.contacts));
+  if (folder_agrees || !(may_fork_alone || may_fork_in_two)) {
     return;
   }
   for (const auto& [seat, host] : seat_voters(undrained_hosts(ledger.charter), voters_of(votes_of(remains.contacts)))) {
+    if (remains.contacts[host].facts.may_be_old && remains.is_by_deputy) {
+      throw CannotResume(
+          "the run's only host has restarted, so its disk may be an old one, and with `cpu: measured` the run "
+          "would not record the same again. `simclock resume` in the run's results folder goes on with it",
+          Remedy::kMoreHosts);
+    }
     if (remains.contacts[host].facts.may_be_old) {
       throw CannotResume(
           "no majority: " + host_name(host) +
@@ -101,6 +112,14 @@ std::optional<std::string> find_lost_log(const Remains& remains, const Ledger& l
   return first < logs.size() ? std::optional(describe_lost_file(logs[first].name)) : std::nullopt;
 }
 
+// Says which of the guests' final files no host has, if any.
+std::optional<std::string> find_lost_final_file(const Remains& remains, const Ledger& ledger) {
+  const std::vector<StoredFile> files = ledger.with_final_files({});
+  const auto lost = std::ranges::find_if(
+      files, [&](const StoredFile& file) { return !any_host_gives(file, remains.address_book, remains.contacts); });
+  return lost == files.end() ? std::nullopt : std::optional(describe_lost_file(lost->name));
+}
+
 // For a new run that records all of `old` again.
 History seed_at_time_0(const Remains& remains, const History& old) {
   RecordGatherer& gatherer = remains.gatherer;
@@ -127,7 +146,8 @@ void take_folders_ledger(const Remains& remains, History& seed) {
 // The folder takes a new run's id once the hosts have its logs, so those should hold all that was called saved.
 void complete_new_run(const Remains& remains, History& seed, Summary& summary) {
   const bool repeats = is_repeatable(remains.setup.scenario);
-  if (const auto loss = find_lost_log(remains, seed.ledger)) {
+  const auto lost_log = find_lost_log(remains, seed.ledger);
+  if (const auto loss = lost_log ? lost_log : find_lost_final_file(remains, seed.ledger)) {
     if (!repeats) {
       describe_lack_of_copies(summary);
       throw CannotResume(*loss);
@@ -246,7 +266,7 @@ std::optional<History> choose_seed(const Remains& remains, const std::optional<H
   if (const auto lack = as_new_run ? std::nullopt : remains.gatherer.lack_of_freed_records(chosen.ledger)) {
     throw CannotResume(*lack);
   }
-  if (!as_new_run && !remains.is_by_deputy) {
+  if (!as_new_run) {
     require_second_witness(remains, chosen.ledger, summary);
   }
   if (const auto conflict = remains.gatherer.conflict_with(chosen.ledger)) {

@@ -14,7 +14,8 @@ struct Remains {
   const AddressBook& address_book;
   const std::vector<Contact>& contacts;
   RecordGatherer& gatherer;
-  bool is_by_deputy = false;  // Its caretaker has weighed the hosts' word already.
+  bool is_by_deputy = false;           // Its caretaker has weighed the hosts' word already.
+  bool knows_of_further_host = false;  // The folder lists a member under a number that the ledger has not reached.
 };
 
 // If no clerk's vote is left: the last epoch's newest ledger in their logs and lost votes, or in the results folder.

@@ -166,6 +166,11 @@ void check_summary(const SavedRun& run, const Totals& recorded, Findings& findin
         fmt::format("virtual_seconds is {}, but this copy's records go only up to {}; `simclock collect` adds the rest",
                     seconds_text(summary.shown_until), seconds_text(run.manifest.limit())));
   }
+  if (summary.lost_until > run.manifest.limit() && !run.manifest.complete) {
+    findings.fail(Check::kSummary,
+                  fmt::format("records were saved until {} s, but `collect` found them only up to {} s",
+                              seconds_text(summary.lost_until), seconds_text(run.manifest.limit())));
+  }
   const RecordsManifest now = read_manifest(run.folder);
   const bool went_on = now.saved_until != run.manifest.saved_until || now.complete != run.manifest.complete;
   if (summary.status == "running" || went_on) {
