@@ -8,6 +8,7 @@ import pytest
 
 from support.disk_faults import DiskFault
 from support.harness import BUILD, live_glob, live_packs, wait_for
+from support.open_bugs import on_the_way, open_bug
 
 SIZE = 6 << 20
 WRITER = f"import random, time; open('data', 'wb').write(random.Random(0).randbytes({SIZE})); time.sleep(2)"
@@ -83,6 +84,20 @@ def test_a_new_run_makes_lost_final_files_again(simclock, make_rig):
     again = rig.resume(simclock.fresh_path("new"), run=run.summary["run"], as_new_run=True).wait()
     assert again.summary["digest"] == run.summary["digest"]
     assert fetched(rig, again) == DATA
+
+
+@open_bug("an epoch begins only if some host has each file of the ledger")
+def test_resume_copies_the_other_final_files_beside_one_that_is_lost(simclock, make_rig):
+    with on_the_way():
+        rig = make_rig(2)
+        run = rig.start(SCENARIO).wait()
+        copies = live_glob(rig.data(0), "runs/*/files/*/*")
+        others = [file for file in copies if not file.name.startswith("pack-")]
+        assert others
+        for file in [*copies, *live_glob(rig.data(1), "runs/*/files/*/pack-*")]:
+            file.unlink()
+        rig.resume(simclock.fresh_path("new"), run=run.summary["run"]).wait(1)
+    assert all(file.exists() for file in others)
 
 
 def test_a_new_run_shares_no_file_with_the_old_one_where_links_are_not_counted(simclock, make_rig):
