@@ -42,7 +42,7 @@ void simclock_note_read(struct address_space* file, u64 offset, u64 count) {
   }
 }
 
-void simclock_note_new_bytes(struct address_space* file, u64 offset, u64 count) {
+void simclock_note_overwrite(struct address_space* file, u64 offset, u64 count) {
   tell_of(SIMCLOCK_BYTES_REPLACED, file, offset, count);
 }
 
