@@ -5,7 +5,7 @@
 namespace simclock::verdict {
 namespace {
 
-// A server that has listened and lived this long has not failed at its start. Docker's back-off takes the same time.
+// Docker's back-off also takes a life of this length for a start that has succeeded.
 constexpr Duration kTimeToComeUp = 10s;
 
 }  // namespace
@@ -40,16 +40,16 @@ void Career::note(Stage stage, Instant at) {
 // Starts that fail take about equally long, so a life that is twice as long is not another of them.
 void Career::note_survival(Instant until) {
   const bool has_outlived_them = until - last_.began > 2 * last_failed_life_;
-  if (last_.runs() && (has_outlived_them || (deaths_in_a_row_ == 1 && last_.has_listened))) {
-    deaths_in_a_row_ = 0;
+  if (last_.runs() && (has_outlived_them || (is_single_mishap_ && last_.has_listened))) {
+    is_in_doubt_ = false;
   }
 }
 
 void Career::note_death(Instant at) {
-  const Duration length = at - last_.began;
-  const bool begins_a_row = deaths_in_a_row_ == 0 || (last_.has_listened && length >= kTimeToComeUp);
-  deaths_in_a_row_ = begins_a_row ? 1 : deaths_in_a_row_ + 1;
-  last_failed_life_ = length;
+  last_failed_life_ = at - last_.began;
+  const bool had_come_up = last_.has_listened && last_failed_life_ >= kTimeToComeUp;
+  is_single_mishap_ = is_in_doubt_ ? had_come_up && last_.has_met_an_event : had_come_up || last_.has_met_an_event;
+  is_in_doubt_ = true;
 }
 
 void Career::note_done_line(Instant at, bool is_on_stderr) {

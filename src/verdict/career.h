@@ -16,6 +16,7 @@ class Career {
     Stage stage = Stage::kCut;
     bool has_lingered = false;  // It left something running, if only for a while.
     bool has_listened = false;
+    bool has_met_an_event = false;
     Instant done_at = kNever;  // By its first `done` line on standard output,
     Instant done_on_stderr_at = kNever;
 
@@ -26,6 +27,8 @@ class Career {
   void note_undone(std::optional<Instant> made_at) {
     undone_ = std::min(undone_.value_or(kNever), made_at.value_or(kNever));
   }
+  // On its guest.
+  void note_event() { last_.has_met_an_event = true; }
   void note_done_line(Instant at, bool is_on_stderr);
   void note_end_of_run(Instant at) { note_survival(at); }
 
@@ -43,7 +46,7 @@ class Career {
   [[nodiscard]] bool is_down() const;
   [[nodiscard]] bool was_never_ready() const { return is_unready_; }
   // It has died of itself, and no later life has shown that it will not do the same.
-  [[nodiscard]] bool may_fail_at_each_start() const { return deaths_in_a_row_ > 0; }
+  [[nodiscard]] bool may_fail_at_each_start() const { return is_in_doubt_; }
 
  private:
   // Its last life, if that still runs, has lasted until then.
@@ -55,8 +58,9 @@ class Career {
   Instant child_killed_at_ = kNever;  // The first, of any life.
   std::optional<Instant> undone_;
   bool is_unready_ = false;
-  uint32_t deaths_in_a_row_ = 0;
+  bool is_in_doubt_ = false;
   Duration last_failed_life_{};
+  bool is_single_mishap_ = false;  // Its last death does not look like a start that fails.
 };
 
 }  // namespace simclock::verdict

@@ -4,6 +4,7 @@
 
 #include "base/utf8.h"
 #include "events/line_ends.h"
+#include "events/outcome_note.h"
 #include "records/analysis/history.h"
 #include "records/analysis/log_lines.h"
 #include "scenario/patterns.h"
@@ -34,6 +35,10 @@ class Hearing::StageReader final : public records::RecordVisitor {
   void note(GuestId guest, Instant at, std::string_view text) override {
     if (const auto undone = events::UndoneNote::parse(text); undone && careers_.contains({guest, undone->process})) {
       careers_[{guest, undone->process}].note_undone(undone->made_at);
+    }
+    if (events::OutcomeNote::parse(text)) {
+      std::for_each(careers_.lower_bound({guest, 0}), careers_.lower_bound({guest + 1, 0}),
+                    [](auto& each) { each.second.note_event(); });
     }
     if (const auto note = events::StageNote::parse(text)) {
       careers_[{guest, note->process}].note(note->stage, at);

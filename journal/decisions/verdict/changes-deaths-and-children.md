@@ -37,6 +37,7 @@ Asking for the `done` line on both streams would fail every sound client that ha
 | Any failure of its own leaves a server unheard | It would end all tests of stores that exit at a disk error and recover. |
 | It is back after a fixed 10 s | A start that takes 30 s to fail would pass in two runs of three. |
 | It is back once it listens | Many stores listen first, and then fail to replay their logs. |
-| It is back once it has lived twice as long as its last failed life, or listens after a single failure | Built. |
+| It is back once it has lived twice as long as its last failed life, or listens after a single failure | Built first. A server that listens and then fails passed whenever the run ended in its second life. |
+| The same, but listening is enough only if an event or a life of 10 s sets that failure apart from a failing start | Built. |
 
-A server that listens and then fails at every start still passes if the run ends in its first or second life. Those records are the same as a sound server's.
+A server that has not failed yet passes, unless its `ready` shows that it is not up. Its records are the same as a sound server's.

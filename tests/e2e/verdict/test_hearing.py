@@ -211,7 +211,8 @@ SERVERS = {
         "had ended of itself",
     ),
     "listens at each failing start": (LISTENS % 3.5, {"restart": "always"}, [], "had ended of itself"),
-    "fails late, and listens again": (LISTENS % 6, {"restart": "always"}, [], None),
+    "listens in its second failing start": (LISTENS % 6, {"restart": "always"}, [], "had ended of itself"),
+    "fails after an event, and listens again": (LISTENS % 6, {"restart": "always"}, [at(5, "pause", 1)], None),
     "is back, and boots at the end": (
         ONCE % "sleep 1; exit 1" + "sleep 99",
         {"restart": "always"},

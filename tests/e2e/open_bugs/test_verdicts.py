@@ -1,0 +1,26 @@
+"""Open bugs of checks."""
+
+import pytest
+
+from support.open_bugs import on_the_way, open_bug
+from support.printing import shell
+from support.verdicts import checked, finding
+
+# sed holds the complaint in its buffer.
+HELD = "(echo stale; sleep 99) | sed ''"
+REBOOT = {"at": "1s", "kill": "c", "for": "1s"}
+
+
+@open_bug("simclock trusts a `done` line, and cannot see a program's buffers")
+@pytest.mark.parametrize(
+    "script, events",
+    [
+        (f"{HELD} >&2 & sleep 1; echo over; wait", []),
+        (f"test -e ran || {{ touch ran; sync; {HELD}; }}; echo over", [REBOOT]),
+    ],
+    ids=["on standard error", "in an earlier life"],
+)
+def test_a_done_line_does_not_hide_a_complaint_in_another_buffer(simclock, script, events):
+    with on_the_way():
+        found = finding(simclock, checked({"c": shell(script, done="^over$", stop="5s")}, *events))
+    assert not found.startswith("passed")
