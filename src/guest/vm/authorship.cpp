@@ -29,7 +29,7 @@ guest::Authors Authorship::take(const simclock_change& change, std::optional<uin
         }
       }
       break;
-    case SIMCLOCK_NAMES_CHANGED:
+    case SIMCLOCK_METADATA_CHANGED:
       if (author) {
         disk.authors.add(*author, now);
         disk.in_journal[change.transaction].add(*author, now);

@@ -4,7 +4,7 @@ import pytest
 
 from support.printing import shell
 from support.projects import add_image, both_kinds, project, service
-from support.verdicts import checked, finding
+from support.verdicts import checked, finding, findings
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 LACKS = "inconclusive: sh on c had changed files"
@@ -104,3 +104,28 @@ def test_a_vms_sound_disk_keeps_a_history_while_another_is_read_by_a_second_boot
         "passed"
     )
     assert [each.read_text() for each in (simclock.folder / "out/guests/c/files").rglob("history")] == ["fine\n"]
+
+
+PRELUDE = "import mmap, os; f = os.open('h', os.O_RDWR | os.O_CREAT); os.write(f, bytes(4096)); os.fsync(f)"
+CHANGES = {
+    "store": "m = mmap.mmap(f, 4096); m[0] = 1; m.flush(); m[1] = 2",
+    "direct": "os.write(os.open('h', os.O_WRONLY | os.O_APPEND | os.O_DIRECT), mmap.mmap(-1, 4096))",
+    "copy": "os.copy_file_range(os.open('h', os.O_RDONLY), f, 10)",
+    "truncate": "os.ftruncate(f, 5)",
+    "chmod": "os.chmod('h', 0o700)",
+    "symlink": "os.symlink('stale', 'link')",
+    "mkdir": "os.mkdir('stale')",
+    "unlink": "os.unlink('h')",
+}
+
+
+@both_kinds
+def test_each_kind_of_change_counts_until_it_is_synced(simclock, kind):
+    guests = {
+        name + ending: {"run": ["/usr/bin/python3", "-BS", "-c", f"{PRELUDE}; {change}; {last}"], "kind": kind}
+        for name, change in CHANGES.items()
+        for ending, last in (("-lost", ""), ("-synced", "os.sync()"))
+    }
+    checks = {name: CHECK | {"from": name} for name in guests}
+    found = findings(simclock, checked(guests, event(2, kill=list(guests))) | {"checks": checks})
+    assert [name for name in guests if found[name].startswith("passed") != name.endswith("synced")] == []

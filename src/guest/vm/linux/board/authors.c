@@ -53,10 +53,10 @@ void simclock_note_new_bytes(struct inode* file) {
   }
 }
 
-void simclock_note_new_names(struct inode* folder) {
-  note_change_in_memory(folder);
-  if (is_on_a_disk(folder)) {
-    tell(SIMCLOCK_NAMES_CHANGED, folder->i_sb, folder);
+void simclock_note_new_metadata(struct inode* inode) {
+  note_change_in_memory(inode);
+  if (is_on_a_disk(inode)) {
+    tell(SIMCLOCK_METADATA_CHANGED, inode->i_sb, inode);
   }
 }
 

@@ -100,11 +100,11 @@ struct simclock_writer {
 };
 
 enum simclock_change_kind {
-  SIMCLOCK_BYTES_CHANGE,    // The family is about to change the file's bytes or size.
-  SIMCLOCK_NAMES_CHANGED,   // It has changed a folder, in `transaction`.
-  SIMCLOCK_MEMORY_CHANGED,  // Or anything in a tmpfs.
-  SIMCLOCK_FILE_LEAVES,     // The kernel forgets the file. What is unsaved of it shares the fate of `transaction`.
-  SIMCLOCK_UNSAVED_LOST,    // What is unsaved of the file may never be saved.
+  SIMCLOCK_BYTES_CHANGE,      // The family is about to change the file's bytes or size.
+  SIMCLOCK_METADATA_CHANGED,  // It has changed a folder's names or a mode, in `transaction`.
+  SIMCLOCK_MEMORY_CHANGED,    // Or anything in a tmpfs.
+  SIMCLOCK_FILE_LEAVES,       // The kernel forgets the file. What is unsaved of it shares the fate of `transaction`.
+  SIMCLOCK_UNSAVED_LOST,      // What is unsaved of the file may never be saved.
   SIMCLOCK_FILE_DAMAGED,
   SIMCLOCK_JOURNAL_ENDED,  // Nothing more is committed. Each file with anything unsaved has just been told of.
 };
