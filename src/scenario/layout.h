@@ -88,15 +88,13 @@ class Layout {
       area.kind = Kind::kEmpty;
       area.permissions = 0755;
     }
-    if (!mount.volume.empty()) {
-      area.saving = Area::Saving::kLeftOut;  // It is saved under its own name.
-    } else if (mount.kind == Kind::kSecondPlace) {
-      area.saving = !mount.read_only && !is_saved_in_first_place(guest, mount) ? Area::Saving::kWhole
-                    : lies_in_memory                                           ? Area::Saving::kLeftOut
-                                                                               : Area::Saving::kLikeItsSurroundings;
-    } else if (lies_in_memory && (mount.read_only || mount.kind == Kind::kText)) {
-      area.saving = Area::Saving::kLeftOut;  // Secrets are given so.
-    } else if (lies_in_memory || area.is_on_further_disk()) {
+    const bool is_second_place = mount.kind == Kind::kSecondPlace;
+    const bool may_be_secret = lies_in_memory && (mount.read_only || mount.kind == Kind::kText);
+    const bool shows_what_is_saved = is_second_place && (mount.read_only || is_saved_in_first_place(guest, mount));
+    // A volume is saved under its own name.
+    if (!mount.volume.empty() || may_be_secret || (shows_what_is_saved && lies_in_memory)) {
+      area.saving = Area::Saving::kLeftOut;
+    } else if (!shows_what_is_saved && (is_second_place || lies_in_memory || area.is_on_further_disk())) {
       area.saving = Area::Saving::kWhole;
     }
     return area;
