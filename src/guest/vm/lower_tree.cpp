@@ -61,8 +61,13 @@ LowerTree::LowerTree(GuestId id, Versions versions, std::map<std::string, std::s
   if (!has_image) {
     put("/run", Place::folder());
     // Init covers these, but a mount in or around them would bring back what the host has there.
-    put("/tmp", Place::folder(01777));
-    put("/var/tmp", Place::folder(01777));
+    for (const char* own : {"/tmp", "/var/tmp"}) {
+      if (std::ranges::any_of(spec.mounts, [&](const scenario::GuestMount& mount) {
+            return scenario::is_within(mount.path, own) || scenario::is_within(own, mount.path);
+          })) {
+        put(own, Place::folder(01777));
+      }
+    }
     put(scenario::kWorkingFolder, users_folder);
     if (const auto cache = Place::of(HostPath::bundle() / scenario::kBundledLoaderCache, scenario::User::root())) {
       put("/etc/ld.so.cache", *cache);

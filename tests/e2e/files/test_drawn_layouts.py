@@ -154,6 +154,11 @@ def draw_story(dice, sources):
     return guest, events, found, machine.results()
 
 
+def with_text(files):
+    """A file that was never synced may come back empty, or as zeros. One that the model has must have its text."""
+    return {path: text for path, text in files.items() if text.strip("\0")}
+
+
 @pytest.mark.usefixtures("vm_kernel")
 @pytest.mark.parametrize("kind", ["process", "vm"])
 @pytest.mark.parametrize("seed", range(int(FIRST), int(LAST or FIRST) + 1))
@@ -172,7 +177,7 @@ def test_guests_agree_with_the_model(simclock, kind, seed):
         lives = [dict(line.split(":") for line in life.splitlines()) for life in run.stdout(name).split("life\n")[1:]]
         assert len(lives) == LIVES, name
         for life in range(LIVES):
-            assert lives[life] == found[life], f"{name} in life {life}"
+            assert with_text(lives[life]) == found[life], f"{name} in life {life}"
         top = run.files(name)
         left = {str(path.relative_to(top)): path.read_text().strip() for path in top.rglob("*") if path.is_file()}
-        assert {path: text for path, text in left.items() if text} == results, f"{name}'s results"
+        assert with_text(left) == results, f"{name}'s results"

@@ -114,7 +114,12 @@ void mount_own(const BootPlan& plan, const scenario::Layout& layout, const std::
   // Only then, since empty results must not stand in for files that are lost.
   if (plan.is_disk_blank()) {
     fs::create_directories(on_disk.parent_path());
-    copy_first_contents(layout, path, on_disk);
+    if (path == scenario::kWorkingFolder) {
+      copy_first_contents(layout, path, on_disk);
+    } else {
+      fs::create_directory(on_disk);
+      fs::permissions(on_disk, fs::perms::all | fs::perms::sticky_bit);
+    }
   }
   mount_on("root" + path, nullptr, on_disk.c_str(), "", MS_BIND);
 }
