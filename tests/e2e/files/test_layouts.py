@@ -115,6 +115,17 @@ def test_an_emptied_mount_is_filled_from_the_new_image_unless_it_names_one(simcl
     assert run.stdout("a") == "old old new old "
 
 
+@both_kinds
+def test_a_new_image_does_not_make_a_mount_count_as_changed(simclock, kind):
+    send(simclock, "data/same")
+    image = busybox_image(simclock)
+    keys = {"image": image, "workdir": "/work", "mounts": {"/work/way/data": "data"}}
+    run = simclock.run(
+        scenario_of("echo new | tee way/made > way/data/made; sync", [KILL | {"image": image}], kind, **keys)
+    )
+    assert results_of(run) == {"way/made": "new\n", "way/data/made": "new\n"}
+
+
 def test_an_image_whose_links_move_what_refills_a_mount_is_refused(simclock):
     old, new = (busybox_image(simclock, folder(name), link("current", name)) for name in ("one", "two"))
     scenario = scenario_of(":", [KILL | {"image": new}], image=old, mounts={"/own": {"from_image": "/current"}})

@@ -61,7 +61,9 @@ class ImageSwap {
       node->make_own();
       // Its number follows from a name that a new image may give to something else.
       if (!is_in_place && !root_.volume().has_counted_out(node->inode())) {
-        node->renumber(root_.volume().next_inode_number());
+        const uint64_t inode = root_.volume().next_inode_number();
+        auto* folder = dynamic_cast<StoredDirectory*>(node);
+        folder != nullptr ? folder->renumber_in_place(inode) : node->renumber(inode);
       }
     }
     std::for_each(folders_.rbegin(), folders_.rend(), give_back);

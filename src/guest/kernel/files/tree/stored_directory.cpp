@@ -131,6 +131,19 @@ void StoredDirectory::attach(std::string_view name, Node& node) {
 
 bool StoredDirectory::was_moved() const { return parent() && parent()->inode_for(name()) != first_place_; }
 
+void StoredDirectory::renumber_in_place(uint64_t inode) {
+  std::vector<StoredDirectory*> unmoved;
+  for (const auto& [name, node] : entries_) {
+    if (StoredDirectory* folder = as_stored_folder(node); folder != nullptr && !folder->was_moved()) {
+      unmoved.push_back(folder);
+    }
+  }
+  renumber(inode);
+  for (StoredDirectory* folder : unmoved) {
+    folder->first_place_ = inode_for(folder->name());
+  }
+}
+
 void StoredDirectory::detach(Node& node) {
   node.count_link(-1);
   subfolders_ -= node.is_folder() ? 1 : 0;

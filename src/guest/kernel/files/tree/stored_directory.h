@@ -39,6 +39,8 @@ class StoredDirectory : public Directory {
   void clear();
   // Whether it has another name or parent than it began with.
   [[nodiscard]] bool was_moved() const;
+  // As `renumber`, but no folder in it counts as moved for that.
+  void renumber_in_place(uint64_t inode);
   // Drops whatever is unused and can be loaded again. Gives the number of entries that stay.
   size_t drop_unused();
   // That name is the lower layer's to answer for again.
