@@ -4,7 +4,7 @@ import pytest
 from pytest import approx
 
 from support.open_bugs import output_of
-from support.python_guests import BOTH_KINDS, python
+from support.python_guests import BOTH_KINDS, answer_to, python
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
@@ -36,3 +36,31 @@ for path in "data", "/dev/sdb":
     disk = {"fsync": "50ms", "spread": 0}
     times = times_of(simclock, kind, script, disk=disk, disks={"raw": {"device": "/dev/sdb", **disk}})
     assert times == approx([0.05] * 6, abs=0.001)
+
+
+@BOTH_KINDS
+def test_a_commit_on_a_hard_disk_seeks_to_the_journal_and_an_empty_one_is_not_made(simclock, kind):
+    script = """
+log, folder = os.open("log", os.O_WRONLY | os.O_CREAT), os.open(".", os.O_RDONLY)
+time_each(lambda turn: (os.write(log, page), os.fdatasync(log)))
+time_each(lambda turn: (os.pwrite(log, page, turn * 4096), os.fdatasync(log)))
+time_each(lambda turn: os.fsync(folder))
+"""
+    seek, flush = 0.01156, 0.00833
+    times = times_of(simclock, kind, script, disk={"like": "hdd", "spread": 0})
+    assert times == approx([2 * seek + flush, flush, 0], abs=0.001)
+
+
+@BOTH_KINDS
+def test_a_stalled_disk_holds_up_a_program_that_never_syncs(simclock, vm_kernel, kind):
+    script = """
+longest, file = 0, os.open("log", os.O_WRONLY | os.O_CREAT)
+for _ in range(200):
+    began = time.monotonic()
+    os.write(file, b"x" * 4096)
+    longest = max(longest, time.monotonic() - began)
+    time.sleep(0.1)
+print(longest > 1)
+"""
+    stall = {"at": "1s", "guest": "a", "set": {"disk": {"latency": "30s"}}, "for": "20s"}
+    assert answer_to(simclock, kind, script, duration="200s", events=[stall]) == "True"

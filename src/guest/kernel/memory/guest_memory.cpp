@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <csignal>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -74,24 +75,33 @@ uint64_t bytes_held_by(const std::vector<Process*>& holders) {
   return bytes;
 }
 
-uint64_t bytes_in_memory_mounts(Kernel& kernel) {
+uint64_t bytes_in_memory_files(Kernel& kernel) {
   return kernel.files().volume().pages_in_memory_rooms() * Pages::kBytesEach;
 }
 
 // It seldom looks at a process, since it is asked at every count of pages.
 bool may_exceed_limit(Kernel& kernel) {
   return has_memory_limit(kernel) && kernel.machine().touched_bytes() + kernel.buffers().bytes() +
-                                             bytes_in_memory_mounts(kernel) +
+                                             bytes_in_memory_files(kernel) +
                                              kernel.files().volume().file_memory().most_locked_bytes >
                                          limit_of(kernel);
 }
 
-// Any of them may be about to go with a process that is bound to exit, unless the disk keeps that waiting.
-uint64_t lasting_buffer_bytes(Kernel& kernel) {
-  const auto is_leaving = [](const Process* process) {
-    return process->memory && process->exit_status && std::ranges::any_of(process->threads(), &Thread::runnable);
-  };
-  return std::ranges::any_of(kernel.processes().all(), is_leaving) ? 0 : kernel.buffers().bytes();
+// It is bound to exit, and the disk does not keep it waiting.
+bool is_leaving(const Process* process) {
+  return process->memory && process->exit_status && std::ranges::any_of(process->threads(), &Thread::runnable);
+}
+
+// As on Linux, that includes the pages of shared memory that it has used.
+uint64_t bytes_blamed_on(Process* process) {
+  std::set<machine::Mappable*> mappings;
+  uint64_t pages = 0;
+  for (const machine::Region& region : process->memory->regions().all()) {
+    if (region.shared && region.file && mappings.insert(region.file.get()).second) {
+      pages += RegularFile::pages_of_memory_used_by(*region.file);
+    }
+  }
+  return bytes_of(process) + file_bytes_locked_by({process}) + pages * Pages::kBytesEach;
 }
 
 // With no `memory`, they may have all that programs are told of.
@@ -101,8 +111,11 @@ bool has_too_many_buffers(Kernel& kernel) {
 
 // Empty if there is none.
 std::string describe_shortage(Kernel& kernel, const std::vector<Process*>& holders) {
-  const uint64_t buffers = lasting_buffer_bytes(kernel);
-  if (may_exceed_limit(kernel) && bytes_held_by(holders) + locked_file_bytes(kernel) + bytes_in_memory_mounts(kernel) >
+  // Any buffer or file in memory may be about to go with such a process. Its exit brings another check.
+  const bool may_go = std::ranges::any_of(kernel.processes().all(), is_leaving);
+  const uint64_t buffers = may_go ? 0 : kernel.buffers().bytes();
+  const uint64_t in_files = may_go ? 0 : bytes_in_memory_files(kernel);
+  if (may_exceed_limit(kernel) && bytes_held_by(holders) + locked_file_bytes(kernel) + in_files >
                                       limit_of(kernel) - std::min(buffers, limit_of(kernel))) {
     return "it ran out of memory (`memory` is " + std::to_string(limit_of(kernel) / machine::kMiB) + " MiB)";
   }
@@ -124,6 +137,10 @@ uint64_t used_memory(Kernel& kernel) {
   return std::min(bytes_held_by(holders_of_memory(kernel)) + kernel.buffers().bytes(), total_memory(kernel));
 }
 
+uint64_t memory_kept_from_cache(Kernel& kernel) {
+  return std::min(used_memory(kernel) + bytes_in_memory_files(kernel), total_memory(kernel));
+}
+
 MemoryShares share_out_memory(Kernel& kernel) {
   Volume& volume = kernel.files().volume();
   uint64_t left = total_memory(kernel);
@@ -134,7 +151,7 @@ MemoryShares share_out_memory(Kernel& kernel) {
   };
   MemoryShares shares{.total = left};
   shares.used = take(used_memory(kernel));
-  shares.in_memory_files = take(bytes_in_memory_mounts(kernel));
+  shares.in_memory_files = take(bytes_in_memory_files(kernel));
   shares.cached = take(volume.file_memory().totals().cached * Pages::kBytesEach);
   shares.free = left;
   return shares;
@@ -153,8 +170,7 @@ void enforce_memory_limit(Kernel& kernel) {
     if (shortage.empty() || holders.empty()) {
       return;
     }
-    const Process& victim = **std::ranges::max_element(
-        holders, {}, [](Process* process) { return bytes_of(process) + file_bytes_locked_by({process}); });
+    const Process& victim = **std::ranges::max_element(holders, {}, bytes_blamed_on);
     kernel.warn(shortage + ", and its OOM killer killed " + victim.name);
     for (Process* process : holders) {
       if (process->memory == victim.memory) {

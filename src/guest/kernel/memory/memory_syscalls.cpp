@@ -369,7 +369,8 @@ bool waits_to_sync(Thread& thread, Range range) {
   for (const machine::Region& region : memory_of(thread).regions().overlapping(range)) {
     RegularFile* file = region.shared ? RegularFile::behind(*region.file) : nullptr;
     const Range part = region.range.within({std::max<uint64_t>(range.start, begun_until), range.end});
-    if (file == nullptr || part.empty()) {
+    // Linux syncs nothing through a mapping that could never be written to.
+    if (file == nullptr || part.empty() || !region.may_write) {
       continue;
     }
     begun_until = static_cast<int64_t>(part.end);

@@ -15,6 +15,7 @@
 #include "guest/kernel/files/terminal/terminal.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/futex/futex.h"
+#include "guest/kernel/memory/guest_memory.h"
 #include "guest/kernel/memory/page_charges.h"
 #include "guest/kernel/process/lifecycle.h"
 #include "guest/kernel/process/process_syscalls.h"
@@ -43,6 +44,7 @@ void release_resources(Process& process) {
   process.paths.reset();
   process.executable.reset();
   process.memory.reset();
+  note_pages_in_memory(process.kernel());
 }
 
 // The zombie is destroyed if nobody is going to wait for it.

@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 
 #include "guest/kernel/files/calls/calls.h"
+#include "guest/kernel/files/calls/disk_wait.h"
 #include "guest/kernel/uring/operations.h"
 #include "guest/kernel/uring/ring.h"
 
@@ -89,8 +90,17 @@ SyscallArguments to_control_epoll(Entry entry) { return {fd_of(entry), entry.len
 SyscallArguments to_shut_down(Entry entry) { return {fd_of(entry), entry.len}; }
 
 SyscallResult sync(Thread& thread, RingRequest& request) {
-  TRY(check_flags(request.entry.fsync_flags, IORING_FSYNC_DATASYNC));
-  return make_call(thread, request.entry.fsync_flags != 0 ? SYS_fdatasync : SYS_fsync, {fd_of(request.entry)});
+  constexpr uint64_t kLast = RegularFile::kLargestSize - 1;
+  Entry entry = request.entry;
+  TRY(check_flags(entry.fsync_flags, IORING_FSYNC_DATASYNC));
+  const bool only_data = entry.fsync_flags != 0;
+  charge_as_call(thread, only_data ? SYS_fdatasync : SYS_fsync);
+  // Linux takes the sum for the last byte, and not for the end.
+  const uint64_t sum = entry.off + entry.len;
+  const uint64_t first = std::min<uint64_t>(entry.off, kLast), last = sum == 0 ? kLast : std::clamp(sum, first, kLast);
+  const Pages pages = Pages::touched_by(first, last + 1 - first);
+  return sync_file(thread, entry.fd, only_data ? GuestDiskWait::Synced::kData : GuestDiskWait::Synced::kAll,
+                   pages.first * Pages::kBytesEach, pages.count() * Pages::kBytesEach);
 }
 
 SyscallResult close(Thread& thread, RingRequest& request) {

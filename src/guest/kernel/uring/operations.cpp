@@ -17,6 +17,11 @@ void set_up_operations(const SyscallTable& calls) {
   add_file_operations(operations);
   add_transfer_operations(operations);
   add_control_operations(operations);
+  for (const int opcode : {IORING_OP_NOP, IORING_OP_READ, IORING_OP_READV, IORING_OP_READ_FIXED, IORING_OP_WRITE,
+                           IORING_OP_WRITEV, IORING_OP_WRITE_FIXED, IORING_OP_FILES_UPDATE, IORING_OP_PROVIDE_BUFFERS,
+                           IORING_OP_REMOVE_BUFFERS, IORING_OP_MSG_RING}) {
+    operations[opcode].traits |= Operation::kSuitsPolling;
+  }
 }
 
 const Operation* find_operation(uint8_t opcode) {
@@ -28,11 +33,15 @@ Errno refuse_on_ring(Thread& thread, const std::string& what) {
   return Errno{EINVAL};
 }
 
-SyscallResult make_call(Thread& thread, int number, const SyscallArguments& arguments) {
+void charge_as_call(Thread& thread, int number) {
   // Its submission has paid what entering the kernel would have.
   if (Kernel& kernel = thread.kernel(); !thread.call.retried) {
     kernel.charge(std::max(kernel.cost_of(price_of_call(number)) - kernel.cost_of(&scenario::Profile::call), 0ns));
   }
+}
+
+SyscallResult make_call(Thread& thread, int number, const SyscallArguments& arguments) {
+  charge_as_call(thread, number);
   return syscalls->find(number)(thread, arguments);
 }
 

@@ -9,7 +9,14 @@
 namespace simclock::kernel {
 
 struct Operation {
-  enum Trait : uint8_t { kNeedsFile = 1, kSelectsBuffers = 2, kReadsPriority = 4, kOpensFile = 8, kTakesWorker = 16 };
+  enum Trait : uint8_t {
+    kNeedsFile = 1,
+    kSelectsBuffers = 2,
+    kReadsPriority = 4,
+    kOpensFile = 8,
+    kTakesWorker = 16,
+    kSuitsPolling = 32
+  };
 
   // Like a system call's handler, it may block, and is then called again.
   SyscallResult (*attempt)(Thread&, RingRequest&) = nullptr;
@@ -33,6 +40,7 @@ void add_file_operations(Operations& table);
 void add_transfer_operations(Operations& table);
 void add_control_operations(Operations& table);
 
+void charge_as_call(Thread& thread, int number);
 SyscallResult make_call(Thread& thread, int number, const SyscallArguments& arguments);
 // For a call that has opened a file: puts it among the registered files, if the request asks for that.
 SyscallResult place_new_file(RingRequest& request, SyscallResult result);

@@ -24,6 +24,9 @@ Status check_and_prepare(Thread& thread, RingRequest& request, const RingRequest
   if (entry.ioprio != 0 && !request.operation->has(Operation::kReadsPriority)) {
     return Errno{EINVAL};
   }
+  if ((request.ring.flags & IORING_SETUP_IOPOLL) != 0 && !request.operation->has(Operation::kSuitsPolling)) {
+    return Errno{EINVAL};
+  }
   if (request.has_flag(IOSQE_BUFFER_SELECT) && !request.operation->has(Operation::kSelectsBuffers)) {
     return Errno{EOPNOTSUPP};
   }

@@ -75,12 +75,18 @@ Result<GuestDiskWait> start_transfer(Thread& thread, File& file, const iocb& blo
   TRY(check_transfer_flags(block.aio_rw_flags));
   UserBuffer buffer = vectored ? TRY(UserBuffer::from_iovec({block.aio_buf}, block.aio_nbytes))
                                : UserBuffer({block.aio_buf}, block.aio_nbytes);
+  OpenRegularFile* open = on_disk(file);
+  if (open != nullptr && !writes && (block.aio_rw_flags & RWF_NOWAIT) != 0) {
+    if (const Status checked = open->check_read_without_waiting(block.aio_offset, buffer); !checked) {
+      event.res = -checked.error().code;
+      return GuestDiskWait{};
+    }
+  }
   const size_t size = buffer.remaining();
   const Result<size_t> count = writes ? write_with_flags(thread, file, buffer, block.aio_offset, block.aio_rw_flags)
                                       : file.read_at(thread, buffer, block.aio_offset);
   event.res = SyscallResult(count).value();
   thread.kernel().charge_for_copy(count ? *count : 0);
-  OpenRegularFile* open = on_disk(file);
   if (open == nullptr || !count) {
     return GuestDiskWait{};
   }

@@ -51,6 +51,9 @@ inline bool still_waits_for_disk(Thread& thread) { return thread.call.disk_wait 
 // Blocks, or gives EIO once the disk has failed the work.
 SyscallResult block_or_fail(Thread& thread);
 
+// All of an fsync or fdatasync, for some whole pages.
+SyscallResult sync_file(Thread& thread, int fd, GuestDiskWait::Synced what, uint64_t offset, uint64_t length);
+
 // For sendfile and its like, which go through the cache. Once the wait is over it does not look again, so the call
 // makes progress even if the pages have gone already.
 // After a failure it cuts `count` to what is cached, or gives EIO.

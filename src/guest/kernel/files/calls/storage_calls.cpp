@@ -147,15 +147,7 @@ SyscallResult sys_fallocate(Thread& thread, int fd, int mode, int64_t offset, in
 
 template <GuestDiskWait::Synced kWhat>
 SyscallResult sys_fsync(Thread& thread, int fd) {
-  if (thread.call.retried) {
-    return zero_unless(still_waits_for_disk(thread), thread);
-  }
-  File* file = TRY(thread.file(fd));
-  Node* node = node_to_sync(*file);
-  if (node == nullptr) {
-    return Errno{EINVAL};
-  }
-  return zero_unless(waits_for_disk(thread, GuestDiskWait::for_sync(*node, file, kWhat), kStored), thread);
+  return sync_file(thread, fd, kWhat, 0, RegularFile::kLargestSize);
 }
 
 // It has no way to tell of a failure.
@@ -276,6 +268,19 @@ SyscallResult sys_readahead(Thread& thread, int fd, int64_t offset, int64_t leng
 }
 
 }  // namespace
+
+SyscallResult sync_file(Thread& thread, int fd, GuestDiskWait::Synced what, uint64_t offset, uint64_t length) {
+  if (thread.call.retried) {
+    return zero_unless(still_waits_for_disk(thread), thread);
+  }
+  File* file = TRY(thread.file(fd));
+  Node* node = node_to_sync(*file);
+  if (node == nullptr) {
+    return Errno{EINVAL};
+  }
+  return zero_unless(waits_for_disk(thread, GuestDiskWait::for_sync(*node, file, what, offset, length), kStored),
+                     thread);
+}
 
 void add_storage_calls(SyscallTable& table) {
   table.add<sys_truncate>(SYS_truncate);

@@ -68,16 +68,15 @@ void keep_lock_if_direct(Thread& thread, OpenRegularFile& file) {
 // Null once the bytes are at hand.
 std::optional<SyscallResult> wait_before_read(Thread& thread, const Transfer& transfer, OpenRegularFile& file,
                                               UserBuffer& buffer) {
-  const DiskWork work = file.begin_read(transfer.offset, buffer.remaining());
-  if ((transfer.flags & RWF_NOWAIT) != 0 && (file.status_flags & O_DIRECT) == 0 &&
-      (work.has_transfers() || work.answered > thread.kernel().now())) {
-    const Result<size_t> cached = file.cached_part_of(transfer.offset, buffer.remaining());
-    if (!cached) {
-      return Errno{EAGAIN};
+  if ((transfer.flags & RWF_NOWAIT) != 0) {
+    if (const Status checked = file.check_read_without_waiting(transfer.offset, buffer); !checked) {
+      return checked.error();
     }
-    buffer.limit(*cached);
-    return std::nullopt;
+    if ((file.status_flags & O_DIRECT) == 0) {
+      return std::nullopt;
+    }
   }
+  const DiskWork work = file.begin_read(transfer.offset, buffer.remaining());
   if (!waits_for_disk(thread, {.work = work, .may_end_short = (file.status_flags & O_DIRECT) == 0}, kFetched)) {
     return std::nullopt;
   }
@@ -248,8 +247,11 @@ Status check_transfer_flags(int flags) {
 Result<size_t> write_with_flags(Thread& thread, File& file, UserBuffer& buffer, int64_t offset, int flags) {
   const int own_flags = file.status_flags;
   file.status_flags |= (flags & RWF_APPEND) != 0 ? O_APPEND : 0;
-  const Result<size_t> count =
-      offset == kAtPosition ? file.write(thread, buffer) : file.write_at(thread, buffer, offset);
+  OpenRegularFile* const open = (flags & RWF_NOWAIT) != 0 && buffer.remaining() > 0 ? on_disk(file) : nullptr;
+  const Status checked = open != nullptr ? open->check_write_without_waiting(offset, buffer.remaining()) : Status{};
+  const Result<size_t> count = !checked                ? checked.error()
+                               : offset == kAtPosition ? file.write(thread, buffer)
+                                                       : file.write_at(thread, buffer, offset);
   file.status_flags = own_flags;
   return count;
 }

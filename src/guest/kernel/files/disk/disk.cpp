@@ -168,6 +168,10 @@ Instant Disk::advance(DiskWork& work) {
     return work.answered;
   }
   if (std::exchange(work.flush, false)) {
+    // The journal lies apart from the files. Where that costs nothing, the flush's time stands for its write too.
+    if (work.has_journal_entries && settings().seek > 0ns) {
+      spend_time(work, devices::DiskStatistics::kWrite, take_place_in_journal(), Pages::kBytesEach);
+    }
     faults_.meet(number_, devices::DiskFaultWatch::kFlush);
     work.flushed = queue_.flush(kernel_.now());
     statistics.add(devices::DiskStatistics::kFlush, kernel_.now(), work.flushed, 0);
@@ -182,6 +186,26 @@ Instant Disk::advance(DiskWork& work) {
     work.failed |= failures_to_tell.tell(std::exchange(work.asks, {}));
   }
   return done;
+}
+
+uint64_t Disk::take_place_in_journal() {
+  constexpr uint64_t kFirstPage = (uint64_t{1} << 29) + 1;  // It only has to follow no file's request.
+  return sector_of(kFirstPage + journal_entries_++);
+}
+
+void Disk::write_journal_unasked() {
+  const Instant answered = queue_.transfer(kernel_.now(), Pages::kBytesEach, {{take_place_in_journal(), true}});
+  journal_writes_.add(kernel_.now(), queue_.drained_at(), settings().latency, answered);
+}
+
+bool Disk::holds_caller_for_journal(Instant changed_at) const {
+  const Instant written = journal_writes_.written_at(kernel_.now(), changed_at);
+  if (written <= kernel_.now()) {
+    return false;
+  }
+  faults_.meet(number_, devices::DiskFaultWatch::kTransfer);
+  hold_caller(written);
+  return true;
 }
 
 void Disk::submit_one(DiskWork& work) {
@@ -424,6 +448,8 @@ void Disk::lock_until(Pages file, Lock lock, Instant until) {
     (lock == Lock::kSole ? sole_locks_ : shared_locks_).add(kernel_.now(), file, until);
   }
 }
+
+bool Disk::is_solely_locked(Pages file) const { return sole_locks_.last_answer_for(file) > kernel_.now(); }
 
 void Disk::hold_caller_for_lock(Pages file, Lock wanted) const {
   hold_caller(sole_locks_.last_answer_for(file));

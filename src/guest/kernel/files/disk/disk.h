@@ -74,6 +74,7 @@ class Disk final : private Timer {
   // stake: a call that finds it taken has its effect at once, and is held until it is free.
   enum class Lock : uint8_t { kShared, kSole };
   void lock_until(Pages file, Lock lock, Instant until);
+  [[nodiscard]] bool is_solely_locked(Pages file) const;
   void hold_caller_for_lock(Pages file, Lock wanted) const;
 
   // Gives how many dirty pages the writer must now see written, so that it cannot outrun the disk.
@@ -81,7 +82,10 @@ class Disk final : private Timer {
   [[nodiscard]] uint64_t background_limit() const { return cache.capacity() / 10; }
   [[nodiscard]] uint64_t dirty_limit() const { return cache.capacity() / 5; }
   [[nodiscard]] DiskWork sync_of_all() const;
-  [[nodiscard]] const JournalWrites& journal_writes() const { return journal_writes_; }
+  // As ext4 does when nobody has synced for a while. It saves nothing here, and only holds up writers.
+  void write_journal_unasked();
+  // Whether an inode that was last changed at that instant is in a commit that is being written. The caller then waits.
+  [[nodiscard]] bool holds_caller_for_journal(Instant changed_at) const;
 
   [[nodiscard]] uint64_t size_in_pages() const { return queue_.settings().size / Pages::kBytesEach; }
   [[nodiscard]] uint64_t free_pages() const {
@@ -138,6 +142,8 @@ class Disk final : private Timer {
   std::optional<Instant> transfer(DiskWork& work, devices::DiskStatistics::Kind kind, uint64_t sector, uint64_t bytes);
   // False if the work must stop, since the request has failed.
   bool write(DiskWork& work, Pages run);
+  // Gives the first of the sectors for one more entry.
+  uint64_t take_place_in_journal();
   void write_started();
   void write_next_started();
   [[nodiscard]] bool has_room_for_started() const;
@@ -163,6 +169,7 @@ class Disk final : private Timer {
   uint64_t started_cursor_ = 0;
   uint64_t backlog_cursor_ = 0;
   uint64_t numbered_pages_ = 0;
+  uint64_t journal_entries_ = 0;
   Instant dirty_since_;
   uint32_t power_losses_ = 0;
   bool background_runs_ = false;

@@ -26,6 +26,7 @@ struct DiskWork {
   bool flush = false;
   WriteFailures::Question asks;       // It fails if an earlier write has, and that is news.
   bool commits = false;               // The journal is written before the flush.
+  bool has_journal_entries = false;   // That is more than a flush.
   bool is_behind_others = false;      // Then that takes a turn of its own in the queue.
   bool failed = false;                // Then nothing else is left to do.
   uint64_t failed_page = 0;           // The first of `to_read` that the disk did not give, if that is why.

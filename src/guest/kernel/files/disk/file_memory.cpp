@@ -40,7 +40,7 @@ void FileMemory::make_way_for_processes() {
   const bool follows_memory = has_memory_limit(kernel_) && kernel_.spec().disk.cache == 0;
   next_look_at_memory_ = follows_memory ? kernel_.now() + kBetweenLooksAtMemory : kNever;
   if (follows_memory) {
-    caches_.front().resize(cache_capacity(total_memory(kernel_), used_memory(kernel_)));
+    caches_.front().resize(cache_capacity(total_memory(kernel_), memory_kept_from_cache(kernel_)));
   }
 }
 

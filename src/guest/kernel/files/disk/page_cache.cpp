@@ -53,6 +53,12 @@ Pages PageCache::first_absent(Pages pages) const {
   return pages;
 }
 
+bool PageCache::has_any_of(Pages pages) {
+  uint64_t present = 0;
+  for_each_group(pages, [&](const Group& group, uint64_t mask) { present |= mask & group.present; });
+  return present != 0;
+}
+
 void PageCache::use(Pages pages) {
   for_each_group(pages, [&](Group& group, uint64_t mask) {
     set_active(group, group.active | (mask & group.used));

@@ -53,6 +53,7 @@ class PageCache {
 
   // The first run of them that is absent, within one group; empty if none is.
   [[nodiscard]] Pages first_absent(Pages pages) const;
+  [[nodiscard]] bool has_any_of(Pages pages);
   void use(Pages pages);
   // Gives how many are new.
   uint64_t add(Pages pages);

@@ -54,6 +54,7 @@ void Drive::note_change(Node& node, Node::Change change) {
   }
   journal().note_attributes(node);
   journal_.note_change(kernel_.monotonic());
+  unasked_commits_.note_change(journal_.running());
   write_back_.note_change();
   if (change == Node::Change::kAny && guest::may_files_be_checked()) {
     while (!authors_in_journal_.empty() && journal_.has_committed(authors_in_journal_.begin()->first)) {
@@ -67,20 +68,21 @@ void Drive::note_change(Node& node, Node::Change change) {
     return;
   }
   // Until then it stays in that commit, so that other threads wait too.
-  const Instant written = disk_.journal_writes().written_at(now, node.changed_at);
-  if (written <= now) {
+  if (!disk_.holds_caller_for_journal(node.changed_at)) {
     node.changed_at = now;
-  } else {
-    disk_.hold_caller(written);
   }
 }
 
 std::unique_ptr<PendingSync> Drive::begin_sync(Node& node, bool only_data, uint64_t offset, uint64_t length,
                                                DiskWork& work) {
   auto sync = std::make_unique<PendingSync>(*this);
-  work.flush = true;
   work.disk = disk_.number();
   auto* file = dynamic_cast<RegularFile*>(&node);
+  // A folder's sync is only a commit, and ext4 makes no empty one.
+  if (file == nullptr && !journal_.oldest_change()) {
+    return sync;
+  }
+  work.flush = true;
   if (file != nullptr && file->ordered_data() != nullptr) {
     work.asks.file = file->pages()->all();
   }
@@ -102,6 +104,7 @@ std::unique_ptr<PendingSync> Drive::begin_sync_of_all(DiskWork& work) {
   }
   cover_the_rest(*sync, journal().running(), work);
   work = disk_.sync_of_all();
+  work.has_journal_entries = journal_.oldest_change().has_value();
   return sync;
 }
 
@@ -118,9 +121,11 @@ void Drive::cover_the_rest(PendingSync& sync, Transaction needed, DiskWork& work
   }
   if (needed == journal().running()) {
     journal_.end_transaction();
+    unasked_commits_.note_commit();
   }
   work.commits = !journal_.has_committed(needed) || journal_.is_overdue(kernel_.monotonic());
   if (work.commits) {
+    work.has_journal_entries = journal_.oldest_change().has_value();
     sync.cover_journal();
   }
   for (OrderedData& data : ordered_) {
@@ -159,6 +164,7 @@ void Drive::note_loss(guest::Authors& authors) const {
 
 void Drive::lose_unsynced_changes() {
   write_back_.lose_power();
+  unasked_commits_.lose_power();
   std::optional<guest::Tear> tear;
   if (disk_.settings().crash == scenario::Disk::Crash::kTorn) {
     tear.emplace(guest::world().scenario().fault_seed, disk_.label(), kernel_.now());

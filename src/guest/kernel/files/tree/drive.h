@@ -9,6 +9,7 @@
 #include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/tree/journal.h"
 #include "guest/kernel/files/tree/regular_file.h"
+#include "guest/kernel/files/tree/unasked_commits.h"
 #include "guest/kernel/files/tree/write_back.h"
 
 namespace simclock::kernel {
@@ -61,6 +62,7 @@ class Drive final {
   Kernel& kernel_;
   Disk disk_;
   WriteBack write_back_;
+  UnaskedCommits unasked_commits_{kernel_, disk_};
   boost::intrusive::list<RegularFile, boost::intrusive::constant_time_size<false>> unsynced_;
   boost::intrusive::list<OrderedData, boost::intrusive::constant_time_size<false>> ordered_;
   Journal journal_;

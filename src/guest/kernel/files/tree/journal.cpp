@@ -7,12 +7,6 @@
 #include "guest/kernel/files/tree/stored_directory.h"
 
 namespace simclock::kernel {
-namespace {
-
-// ext4 commits a transaction of this age unasked. Here that is left to the next sync.
-constexpr Duration kCommitAge = 5s;
-
-}  // namespace
 
 std::optional<Duration> Journal::oldest_change() const {
   return first_changes_.empty() ? std::nullopt : std::optional(first_changes_.begin()->second);

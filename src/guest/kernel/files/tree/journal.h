@@ -23,6 +23,9 @@ class StoredDirectory;
 // order, in transactions: a sync that needs one of them committed takes along all that were made before it.
 class Journal {
  public:
+  // ext4 commits a transaction of this age unasked. Here only the next sync saves it.
+  static constexpr Duration kCommitAge = 5s;
+
   struct Position {
     uint64_t changes = 0;
     Transaction transaction = 0;

@@ -186,6 +186,39 @@ Result<size_t> OpenRegularFile::cached_part_of(int64_t offset, size_t count) {
   return count;
 }
 
+Status OpenRegularFile::check_read_without_waiting(int64_t offset, UserBuffer& buffer) {
+  if (is_direct()) {
+    const auto [start, length] = span_of_read(offset, buffer.remaining());
+    const FilePages& pages = *file().pages();
+    const bool is_dirty = !pages.disk().cache.dirty().first_in(pages.touched_by(start, length)).empty();
+    return is_dirty || pages.disk().is_solely_locked(pages.all()) ? Errno{EAGAIN} : Status{};
+  }
+  const DiskWork work = begin_cached_read(offset, buffer.remaining());
+  if (work.has_transfers() || work.failed || work.answered > file().volume().kernel().now()) {
+    const Result<size_t> cached = cached_part_of(offset, buffer.remaining());
+    if (!cached) {
+      return Errno{EAGAIN};
+    }
+    buffer.limit(*cached);
+  }
+  return {};
+}
+
+// ext4 lets through only an overwrite of pages that have their place, and that are not cached.
+Status OpenRegularFile::check_write_without_waiting(int64_t offset, size_t count) {
+  if (!is_direct()) {
+    return Errno{EOPNOTSUPP};
+  }
+  const uint64_t start = appends() ? file().size() : offset == kAtPosition ? position_ : offset;
+  const FilePages& pages = *file().pages();
+  const Novelty novelty = pages.novelty_of(start, count);
+  const bool changes_layout = start + count > file().size() || novelty == Novelty::kDataAndRoom ||
+                              (novelty == Novelty::kData && (start | count) % kBlockBytes != 0);
+  const bool would_wait = (changes_layout && file().type() == S_IFREG) || pages.disk().is_solely_locked(pages.all()) ||
+                          pages.disk().cache.has_any_of(pages.touched_by(start, count));
+  return would_wait ? Errno{EAGAIN} : Status{};
+}
+
 Result<int64_t> OpenRegularFile::seek(int64_t offset, int whence) {
   if ((whence != SEEK_DATA && whence != SEEK_HOLE) || static_cast<uint64_t>(offset) >= file().size()) {
     return SeekableFile::seek(offset, whence);

@@ -39,6 +39,10 @@ class OpenRegularFile : public SeekableFile {
   DiskWork begin_read(int64_t offset, size_t count);
   // How much of a read comes before the first page that the cache lacks. EIO if that is nothing.
   Result<size_t> cached_part_of(int64_t offset, size_t count);
+  // For RWF_NOWAIT. The first may cut the buffer to what is cached. Like the second, it lets a direct transfer wait for
+  // its own request, but for nothing else.
+  Status check_read_without_waiting(int64_t offset, UserBuffer& buffer);
+  Status check_write_without_waiting(int64_t offset, size_t count);
   // What to wait for after the writes since it was last asked.
   DiskWork take_work_of_writes(bool syncs);
   // What those writes did to the position. If they fail it goes back, unless a copy or a ring has gone on from there.

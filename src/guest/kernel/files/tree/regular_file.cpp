@@ -176,8 +176,10 @@ class RegularFile::Mapping final : public machine::Mappable {
       return reads->is_at_hand(offset, length) && !file_->has_unread_flips_in(offset, length);
     }
     const Pages pages = Pages::touched_by(offset, length);
+    // A limit needs each page counted.
     const bool sees_holes =
-        file_->takes_room_in_memory() || (!file_->takes_room && mapped_in && !mapped_in->is_thinned());
+        file_->takes_room_in_memory() ||
+        (!file_->takes_room && mapped_in && (!mapped_in->is_thinned() || has_memory_limit(file_->volume().kernel())));
     return (!mapped_in || mapped_in->contains(pages)) && (!sees_holes || file_->pages_in_memory().contains(pages));
   }
   [[nodiscard]] machine::Range offsets_of_cached(machine::Range pages) const override {
@@ -218,10 +220,15 @@ RegularFile::RegularFile(const NodeInfo& info, ByteView bytes)
       seals(F_SEAL_SEAL),
       contents_(info.volume.scratch(), bytes),
       was_given_(!bytes.empty()),
-      made_in_(was_given_ ? 0 : drive().journal().running()) {}
+      made_in_(was_given_ ? 0 : drive().journal().running()),
+      filled_(info.volume.room_of_no_mount()) {}
 
 RegularFile::RegularFile(const NodeInfo& info, HostPath original, uint64_t size)
-    : Node(info), seals(F_SEAL_SEAL), contents_(info.volume.scratch(), std::move(original), size), was_given_(true) {}
+    : Node(info),
+      seals(F_SEAL_SEAL),
+      contents_(info.volume.scratch(), std::move(original), size),
+      was_given_(true),
+      filled_(info.volume.room_of_no_mount()) {}
 
 void RegularFile::describe(struct stat& status) const {
   Node::describe(status);
@@ -313,7 +320,7 @@ Result<size_t> RegularFile::write(uint64_t offset, UserBuffer& buffer) {
   if (MemoryPages* held = memory_pages()) {
     allocate_in_memory(*held, offset, done);
   } else if (!takes_room) {
-    filled_.add(Pages::touched_by(offset, done));
+    allocate_in_memory(filled_, offset, done);
   }
   if (done > 0) {
     forget_flips_in(offset, done);
@@ -459,7 +466,7 @@ void RegularFile::reserve(uint64_t offset, uint64_t length) {
     note_step({UndoLog::Kind::kReservation, offset, offset + length});
     mark_modified();
   } else if (!takes_room) {
-    filled_.add(Pages::touched_by(offset, length));
+    allocate_in_memory(filled_, offset, length);
   }
 }
 
@@ -606,7 +613,9 @@ uint64_t RegularFile::room_within(uint64_t offset, uint64_t length) {
 uint64_t RegularFile::fill_holes(uint64_t offset, uint64_t length) {
   MemoryPages* held = memory_pages();
   if (held == nullptr) {
-    filled_.add(takes_room ? Pages{} : Pages::touched_by(offset, bytes_within(offset, length)));
+    if (!takes_room) {
+      allocate_in_memory(filled_, offset, bytes_within(offset, length));
+    }
     return bytes_within(offset, length);
   }
   const uint64_t taken = room_within(offset, length);
@@ -622,7 +631,7 @@ uint64_t RegularFile::take_room(uint64_t offset, uint64_t length) {
   if (MemoryPages* held = memory_pages()) {
     allocate_in_memory(*held, offset, taken);
   } else if (pages() == nullptr) {
-    filled_.add(Pages::touched_by(offset, taken));
+    allocate_in_memory(filled_, offset, taken);
   } else {
     before_cached_change(offset, taken);
     before_change(offset, offset + taken);
@@ -649,7 +658,7 @@ void RegularFile::discard(uint64_t offset, uint64_t length) {
   forget_flips_in(offset, length);
   loans_.end(Pages::covered_by(offset, length));
   presumed_.remove(Pages::covered_by(offset, length));
-  filled_.remove(Pages::covered_by(offset, length));
+  filled_.discard(offset, length);
   if (MemoryPages* held = memory_pages()) {
     held->discard(offset, length);
   } else if (FilePages* own = pages()) {
@@ -714,7 +723,7 @@ Transaction RegularFile::layout_changed_in() const {
 
 bool RegularFile::takes_room_in_memory() const { return takes_room && facts_of(mount()).magic == TMPFS_MAGIC; }
 
-const PageSet& RegularFile::pages_in_memory() const { return memory_pages_ ? memory_pages_->all() : filled_; }
+const PageSet& RegularFile::pages_in_memory() const { return memory_pages_ ? memory_pages_->all() : filled_.all(); }
 
 uint64_t RegularFile::pages_to_free() const {
   return takes_room ? pages_in_memory().count() : std::max(filled_.count(), presumed_.count());
@@ -775,6 +784,12 @@ std::optional<uint64_t> RegularFile::map_in(machine::Mappable& mapping, uint64_t
   return added;
 }
 
+uint64_t RegularFile::pages_of_memory_used_by(machine::Mappable& mapping) {
+  const auto* own = dynamic_cast<Mapping*>(&mapping);
+  return own != nullptr && own->mapped_in ? std::min(own->mapped_in->count(), own->file().pages_in_memory().count())
+                                          : 0;
+}
+
 MappedReads* RegularFile::reads_of(machine::Mappable& mapping) {
   auto* own = dynamic_cast<Mapping*>(&mapping);
   return own != nullptr && own->reads ? &*own->reads : nullptr;
@@ -798,7 +813,7 @@ void RegularFile::mark_resident_pages(machine::Mappable& mapping, uint64_t offse
   const MemoryPages* held = memory_pages();
   const auto is_resident = [&](uint64_t at) {
     if (!is_on_disk()) {
-      return held != nullptr ? held->holds(at, 1) : filled_.contains(Pages::touched_by(at, 1));
+      return held != nullptr ? held->holds(at, 1) : filled_.holds(at, 1);
     }
     // Programs and libraries never wait, and the cache does not hold the holes that have been read.
     return reads == nullptr || drive().disk().has_in_memory(pages()->touched_by(at, 1)) ||

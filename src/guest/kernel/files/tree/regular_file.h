@@ -90,6 +90,8 @@ class RegularFile
   // Puts those of the pages that it has into that mapping's page tables, and gives how many are new there. Nothing if
   // the mapping's faults are free.
   std::optional<uint64_t> map_in(machine::Mappable& mapping, uint64_t offset, uint64_t length);
+  // 0 unless it is of a file in memory.
+  static uint64_t pages_of_memory_used_by(machine::Mappable& mapping);
   // Null unless it waits.
   static MappedReads* reads_of(machine::Mappable& mapping);
   // The latest run of addresses at which a private mapping has had first stores.
@@ -203,8 +205,8 @@ class RegularFile
   std::optional<FilePages> pages_;
   std::unique_ptr<OrderedData> ordered_data_;
   std::unique_ptr<MemoryPages> memory_pages_;
-  PageSet filled_;    // Of memory that takes no room: its pages, but for those that only unwatched mappings have used.
-  PageSet presumed_;  // What the faults of thinned mappings have stood for: see PageTables.
+  MemoryPages filled_;  // Of memory that takes no room: its pages, but for those that only thinned mappings have used.
+  PageSet presumed_;    // What the faults of thinned mappings have stood for: see PageTables.
   uint64_t changes_ = 0;
   ChangeAges ages_;
   guest::Authors authors_;          // Of its bytes.

@@ -72,7 +72,7 @@ MemoryRoom& Volume::memory_room(Mount mount) {
 }
 
 uint64_t Volume::pages_in_memory_rooms() const {
-  uint64_t pages = 0;
+  uint64_t pages = room_of_no_mount_.used;
   for (const auto& [mount, room] : memory_rooms_) {
     pages += room.used;
   }

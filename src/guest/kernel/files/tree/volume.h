@@ -36,6 +36,8 @@ class Volume final {
   void follow_settings(const scenario::GuestEvent& event, const scenario::GuestSettings& settings);
   // For a mount that is held in memory.
   MemoryRoom& memory_room(Mount mount);
+  // For memory that lies in no mount, such as a memfd. It has no size.
+  MemoryRoom& room_of_no_mount() { return room_of_no_mount_; }
   [[nodiscard]] uint64_t pages_in_memory_rooms() const;
   guest::CorruptionNotes& corruption_notes() { return corruption_notes_; }
   FileHandles& handles() { return handles_; }
@@ -82,6 +84,7 @@ class Volume final {
   devices::DiskFaultWatch disk_faults_;
   guest::CorruptionNotes corruption_notes_;
   std::map<Mount, MemoryRoom> memory_rooms_;
+  MemoryRoom room_of_no_mount_;
   std::vector<std::unique_ptr<Drive>> drives_;
   Instant last_power_loss_ = Instant::min();
   uint64_t next_inode_ = 2;
