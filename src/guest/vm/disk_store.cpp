@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "guest/kernel/files/storage/host_blocks.h"
 #include "guest/world.h"
 
 namespace simclock::vm {
@@ -86,6 +87,7 @@ std::vector<kernel::BlockList*> DiskStore::block_lists() {
 }
 
 void DiskStore::save(ByteSink& image) {
+  kernel::close_removed_packs();
   for (const kernel::BlockList* list : block_lists()) {
     list->save(image, false);
   }

@@ -1,5 +1,6 @@
 """A host keeps each distinct block of its guests' files once, and its checkpoints share those."""
 
+import contextlib
 import csv
 import os
 import shutil
@@ -10,7 +11,7 @@ from random import Random
 
 import pytest
 
-from support.harness import PROGRAMS, bytes_in, children_of, live_glob, live_packs, wait_for
+from support.harness import PROGRAMS, bytes_in, children_of, family_of, live_glob, live_packs, wait_for
 from support.recovering import OFTEN, run_to, until
 from support.small_programs import compile_c
 
@@ -204,3 +205,31 @@ def test_a_second_copy_takes_from_the_network_only_the_blocks_that_its_host_lack
             cards = Path(f"/proc/{agent.pid}/net/dev").read_text().splitlines()[2:]
             assert 0 < sum(int(card.split(":")[1].split()[0]) for card in cards) < 32 * MIB
     assert (run.wait().files("g0") / "f").read_bytes() == Random(0).randbytes(64 << 20)
+
+
+def bytes_in_removed_packs(run):
+    held = 0
+    for pid in family_of(run.process.pid):
+        for link in live_glob(Path(f"/proc/{pid}/fd"), "*"):
+            with contextlib.suppress(OSError):
+                status = link.stat()
+                held += status.st_size if "/blocks-" in os.readlink(link) and status.st_nlink == 0 else 0
+    return held
+
+
+@pytest.mark.parametrize("kind", ["process", "vm"])
+def test_packs_that_a_guest_has_read_give_their_room_back(simclock, vm_kernel, kind):
+    """It writes a file in one second, and reads and replaces it in the next, when a checkpoint has its pack too."""
+    script = """for second in 1 2 3; do
+        dd if=/dev/urandom of=f bs=1M count=1 oflag=direct conv=notrunc; sleep 1; dd if=f of=/dev/null bs=1M iflag=direct
+    done; while sleep 0.5; do :; done"""
+    guest = {"kind": kind, "run": ["sh", "-ec", script], "cpu": "free", "disk": QUICK_DISK, "expect": "running"}
+    with simclock.held_at(0.5) as gate:
+        run = simclock.start({"duration": "40s", "guests": {"a": guest}}, hosts=2, cores=1, **OFTEN)
+        for second in range(30):
+            run_to(run, gate, second + 0.5)
+            if second > 3 and bytes_in_removed_packs(run) == 0:
+                break
+        else:
+            pytest.fail("removed packs are still open")
+    run.wait()
