@@ -7,6 +7,7 @@
 #include <linux/ptrace.h>
 #include <linux/signal.h>
 #include <linux/sizes.h>
+#include <uapi/linux/audit.h>
 
 #include <asm/ucontext.h>
 
@@ -122,6 +123,17 @@ static void on_kernels_fault(int signal, struct sigcontext* context) {
   context->ip = (unsigned long)panic_at_fault;
 }
 
+// Only a host that has 32-bit calls reports `int $0x80` as a call. This is what the others do, as the guest's must.
+static int refuse_32_bit_call(struct sigcontext* context) {
+  enum { INSTRUCTION_BYTES = 2, PROTECTION_TRAP = 13, OF_GATE_0X80 = 0x402 };
+
+  context->ip -= INSTRUCTION_BYTES;
+  context->flags |= X86_EFLAGS_RF;
+  context->trapno = PROTECTION_TRAP;
+  context->err = OF_GATE_0X80;
+  return SIGSEGV;
+}
+
 static void on_signal(int signal, siginfo_t* info, struct ucontext* interrupted) {
   struct sigcontext* context = &interrupted->uc_mcontext;
   const bool was_in_program = own.is_in_program;
@@ -139,6 +151,9 @@ static void on_signal(int signal, siginfo_t* info, struct ucontext* interrupted)
   }
   if (!was_in_program) {
     return on_kernels_fault(signal, context);
+  }
+  if (signal == SIGSYS && info->si_arch != AUDIT_ARCH_X86_64) {
+    signal = refuse_32_bit_call(context);
   }
   take_registers(own.registers->gp, context);
   simclock_take_vector_state(own.registers->fp, (void*)context->fpstate);
