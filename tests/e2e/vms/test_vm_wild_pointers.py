@@ -4,12 +4,13 @@ import subprocess
 
 import pytest
 
-from support.open_bugs import output_of
+from support.open_bugs import check_natively, open_bug, output_of
 from support.small_programs import c_source, compile_c
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 MIB = 1 << 20
 COMMAND_LINE = 0x7FFFFFFFE000
+KERNEL = 0x59B700000000
 
 
 def readable_in(simclock, *ranges):
@@ -25,9 +26,9 @@ def test_the_hosts_stack_and_clock_are_out_of_reach(simclock):
 
 
 def test_the_kernel_and_the_translations_are_out_of_reach_in_every_way(simclock):
-    kernel, translations = 0x59B700000000, 0x5A5A00000000
+    translations = 0x5A5A00000000
     # Its code, variables and memory; the link, the translations, the probes, the directory and the shared programs.
-    ours = [kernel + size * MIB for size in (1, 9, 100)]
+    ours = [KERNEL + size * MIB for size in (1, 9, 100)]
     ours += [translations + size * MIB for size in (-1, 0, 4 << 10, 8 << 10, 136 << 10)] + [COMMAND_LINE]
     program = compile_c(simclock, c_source("vms/wild_ways.c"))
     assert output_of(simclock, {"kind": "vm", "run": [program, *map(hex, ours)]}) == "done"
@@ -38,3 +39,18 @@ def test_a_program_has_the_registers_that_its_translations_borrow(simclock, tmp_
     native = subprocess.check_output(tmp_path / program, text=True)
     assert native.count("signal") == 5
     assert output_of(simclock, {"kind": "vm", "run": program}) == native.strip()
+
+
+@pytest.mark.parametrize(
+    ("case", "answer"),
+    [
+        ("strings", "0"),
+        ("masks", "0"),
+        ("gather", "7"),
+        pytest.param("stack_pointer", "0", marks=open_bug("the stack pointer is checked when it is loaded")),
+    ],
+)
+def test_an_address_of_the_hosts_does_not_fault_until_it_is_reached_for(simclock, case, answer):
+    program = compile_c(simclock, c_source("vms/unmade_accesses.c"), "-mavx2")
+    check_natively([simclock.folder / program, case, hex(KERNEL)], answer)
+    assert output_of(simclock, {"kind": "vm", "run": [program, case, hex(KERNEL)], "expect": "any"}) == answer

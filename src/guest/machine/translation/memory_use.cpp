@@ -73,7 +73,8 @@ MemoryUse use_of(const Decoded& decoded, const ZydisDecodedOperand& operand) {
     return use;
   }
   use.is_narrow = instruction.address_width == 32;
-  use.is_conditional = repeats(instruction) || mask_of(decoded) != ZYDIS_REGISTER_NONE;
+  use.mask = mask_of(decoded);
+  use.is_conditional = repeats(instruction) || use.mask != ZYDIS_REGISTER_NONE;
   use.alignment = alignment_of(instruction, operand);
   if (instruction.mnemonic == ZYDIS_MNEMONIC_XLAT) {
     use.operand.mem.index = ZYDIS_REGISTER_NONE;  // It is only a byte.

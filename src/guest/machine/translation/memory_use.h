@@ -22,6 +22,7 @@ struct MemoryUse {
   PageAccess access = PageAccess::kLoad;
   bool is_narrow = false;                          // The sum has 32 bits, before a segment's base is added.
   bool is_conditional = false;                     // A mask or a count may leave it out.
+  ZydisRegister mask = ZYDIS_REGISTER_NONE;        // A mask register, or a vector whose signs are the mask.
   ZydisRegister bit_offset = ZYDIS_REGISTER_NONE;  // By which `bts` and its like reach past the operand.
   uint8_t alignment = 1;                           // That it insists on.
   // Of a gather or a scatter.

@@ -28,7 +28,11 @@ void Guard::add_before(const GuestInstruction& instruction, machine::Work unearn
       if (use.bit_offset != ZYDIS_REGISTER_NONE || use.elements != 0) {
         add_far_probes(instruction, access, use, unearned);
       } else {
+        const uint16_t surely_probed = probed_bases_;
+        const asmjit::Label past = skip_if_left_out(instruction, use, UINT32_MAX);
         add_probe(instruction, access, unearned);
+        a.bind(past);
+        probed_bases_ = use.is_conditional ? surely_probed : probed_bases_;
       }
     }
   }
@@ -86,6 +90,7 @@ void Guard::add_far_probes(const GuestInstruction& instruction, const Access& ac
                                                          : x86::xmm(number).as<x86::Vec>());
   }
   for (uint32_t element = 0; element < std::max<uint32_t>(use.elements, 1); ++element) {
+    const asmjit::Label past = skip_if_left_out(instruction, use, 1 << element);
     load_address(instruction, access);
     a.keep(x86::rax.id());
     const x86::Mem offset = variable(kOffsets + size_t{element} * width, width);
@@ -99,7 +104,34 @@ void Guard::add_far_probes(const GuestInstruction& instruction, const Access& ac
     a.lea(x86::r10, x86::ptr(x86::r10, x86::rax, is_bit ? 0 : std::countr_zero(use.operand.mem.scale)));
     a.restore(x86::rax.id());
     a.probe(x86::r10, access.kind(), instruction.address, unearned);
+    a.bind(past);
   }
+}
+
+// The masks of AVX-512, which no guest's CPU announces, are taken to let everything through.
+asmjit::Label Guard::skip_if_left_out(const GuestInstruction& instruction, const machine::translation::MemoryUse& use,
+                                      uint32_t elements) {
+  const asmjit::Label past = a.newLabel(), is_made = a.newLabel();
+  const ZydisRegisterClass kind = ZydisRegisterGetClass(use.mask);
+  if (instruction.kind != GuestInstruction::Kind::kString && kind != ZYDIS_REGCLASS_XMM && kind != ZYDIS_REGCLASS_YMM) {
+    return past;
+  }
+  a.keep(x86::rcx.id());
+  if (use.mask != ZYDIS_REGISTER_NONE) {
+    const auto number = static_cast<uint8_t>(ZydisRegisterGetId(use.mask));
+    const x86::Vec mask = kind == ZYDIS_REGCLASS_YMM ? x86::ymm(number) : x86::xmm(number).as<x86::Vec>();
+    use.operand.element_size == 64 ? a.vmovmskpd(x86::ecx, mask) : a.vmovmskps(x86::ecx, mask);
+    a.mov(x86::r10d, elements);
+    a.pext(x86::ecx, x86::ecx, x86::r10d);
+  } else if (use.is_narrow) {
+    a.mov(x86::ecx, x86::ecx);
+  }
+  a.jump_unless_rcx_is_zero(is_made);
+  a.restore(x86::rcx.id());
+  a.jmp(past);
+  a.bind(is_made);
+  a.restore(x86::rcx.id());
+  return past;
 }
 
 void Guard::load_address(const GuestInstruction& instruction, const Access& access) {

@@ -31,6 +31,9 @@ class Guard {
   void add_probe(const CodeWriter::GuestInstruction& instruction, const Access& access, machine::Work unearned);
   void add_far_probes(const CodeWriter::GuestInstruction& instruction, const Access& access,
                       const machine::translation::MemoryUse& use, machine::Work unearned);
+  // Returns where to go on if a count or a mask leaves the access out. `elements` has a bit for each that counts.
+  asmjit::Label skip_if_left_out(const CodeWriter::GuestInstruction& instruction,
+                                 const machine::translation::MemoryUse& use, uint32_t elements);
   void load_address(const CodeWriter::GuestInstruction& instruction, const Access& access);
 
   CodeWriter& a;

@@ -44,6 +44,7 @@ static void reach(volatile uint64_t address) {
       "%%xmm0;"
       "vpcmpeqd %%xmm1, %%xmm1, %%xmm1; vpgatherqq %%xmm1, (%%r10,%%xmm0,8), %%xmm2");
   TRY("mov $9, %%ecx; rep stosb");
+  TRY("xor %%ecx, %%ecx; vpxor %%xmm1, %%xmm1, %%xmm1; vpmaskmovd (%%rdi), %%xmm1, %%xmm0; mov (%%rdi), %%rax");
   TRY("mov %%rdi, %%rsi; lea -512(%%rsp), %%rdi; movsq");
   TRY("fxsave (%%rdi)");
   TRY("jmp *(%%rdi)");
