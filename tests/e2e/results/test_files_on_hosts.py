@@ -11,6 +11,7 @@ import pytest
 
 from support.harness import SIMCLOCK, live_glob, wait_for
 from support.local_cluster import start_cluster
+from support.rig import DESKS
 from support.twins import twins
 
 MIB = 1 << 20
@@ -486,3 +487,17 @@ def test_large_files_of_a_scenario_that_were_crafted_to_have_one_id_are_refused(
     scenario = {"duration": "1s", "guests": {"a": {"run": "cmp /twin0 /twin1", "mounts": mounts}}}
     refusal = simclock("run", simclock.scenario_file(scenario), "--out", tmp_path / "out", status=2)
     assert "twin1 differ but have the same XXH3 sums" in refusal.stderr
+
+
+def test_a_long_fetch_outlasts_hosts_that_restart_in_turn(make_rig, simclock):
+    rig, out = make_rig(2), simclock.fresh_path("out")
+    run = rig.start(random_writers(32 * MIB, 1, keep="none")).wait()
+    rig.limit_rate_to(DESKS[0], 4)
+    fetch = rig.command("files", run.dir, run.dir, out=out)
+    for host in rig.hosts:
+        wait_for(lambda: rig.most_read(DESKS[0], host) > MIB / 8, f"a read from host{host}")
+        rig.mend()
+        rig.kill_agent(host)
+    rig.limit_rate_to(DESKS[0], 1000)
+    fetch.wait()
+    assert (out / "db0/data").read_bytes() == random_data("db0", 32 * MIB)

@@ -109,6 +109,9 @@ class Rig:
         counts = re.findall(r"^ESTAB +(\d+) .* bytes_received:(\d+)", listing, re.MULTILINE)
         return max((int(received) - int(unread) for unread, received in counts), default=0)
 
+    def limit_rate_to(self, node, megabits):
+        self._shell(f"tc qdisc replace dev v{node} root tbf rate {megabits}mbit burst {megabits * 4}kb limit 4mb")
+
     def pause(self, host):
         signal_family(self.agents[host].pid, signal.SIGSTOP)
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <utility>
 
 #include "base/deferred_signals.h"
 #include "base/error.h"
@@ -45,13 +46,10 @@ class FileFetcher {
   }
 
   void copy(const records::WantedFile& wanted, const FileDescriptor& into) {
-    const ContentId& id = wanted.id;
-    Session session(*this);
-    const auto is_copied_by = [&](const Listed& listed) { return copy_listed(session, listed, into); };
-    const auto is_sent_from = [&](const Copy& source) { return copy_sent(session, source, id, into); };
-    if (std::ranges::none_of(entries_of(wanted), is_copied_by) &&
-        (wanted.number != 0 ||
-         std::ranges::none_of(folders_.copies_everywhere(sent_file_name(id), id.size), is_sent_from))) {
+    for (uint64_t recalls = folders_.recalls(); !try_to_copy(wanted, into);) {
+      if (const uint64_t now = folders_.recalls(); std::exchange(recalls, now) != now) {
+        continue;
+      }
       const Hosts silent = folders_.out_of_reach();
       if (!silent.empty() && if_silent_ == IfHostsAreSilent::kFail) {
         throw std::system_error(
@@ -160,6 +158,16 @@ class FileFetcher {
     FileFetcher& fetcher_;
     std::list<Tools> tools_;
   };
+
+  bool try_to_copy(const records::WantedFile& wanted, const FileDescriptor& into) {
+    const ContentId& id = wanted.id;
+    Session session(*this);
+    const auto is_copied_by = [&](const Listed& listed) { return copy_listed(session, listed, into); };
+    const auto is_sent_from = [&](const Copy& source) { return copy_sent(session, source, id, into); };
+    return std::ranges::any_of(entries_of(wanted), is_copied_by) ||
+           (wanted.number == 0 &&
+            std::ranges::any_of(folders_.copies_everywhere(sent_file_name(id), id.size), is_sent_from));
+  }
 
   static auto key_of(const Listed& listed) {
     return std::tuple(listed.entry.guest, listed.entry.number, listed.entry.id);

@@ -15,6 +15,8 @@ namespace simclock::cluster {
 namespace {
 
 constexpr int kFailuresToGiveUpAHost = 2;
+// Hosts that answer only small requests would else call each other back for ever.
+constexpr size_t kRecallsForEachHost = 2;
 // Small files lie side by side, and each request costs a round trip.
 constexpr uint64_t kBytesReadAhead = 256 << 10;
 constexpr size_t kMostWindows = 8;
@@ -22,19 +24,21 @@ constexpr size_t kMostWindows = 8;
 }  // namespace
 
 HostFolders::HostFolders(AddressBook address_book, std::filesystem::path results, const Hosts& hosts)
-    : address_book_(std::move(address_book)), results_(std::move(results)) {
-  std::ranges::for_each(hosts, [this](HostId host) { failures_[host] = 0; });
-}
+    : address_book_(std::move(address_book)), results_(std::move(results)), hosts_(hosts) {}
 
 std::filesystem::path HostFolders::local_folder(HostId host) const {
   return run_folder(LocalAgents::data_folder(results_, host), address_book_.run);
 }
 
 bool HostFolders::try_host(HostId host, const std::function<void()>& call) const {
-  for (std::atomic<int>& failures = failures_.at(host); failures < kFailuresToGiveUpAHost;) {
+  if (const std::scoped_lock lock(mutex_); given_up_.contains(host)) {
+    return false;
+  }
+  for (int failures = 0; failures < kFailuresToGiveUpAHost;) {
     try {
       call();
-      failures = 0;
+      const std::scoped_lock lock(mutex_);
+      answering_.insert(host);
       return true;
     } catch (const NetworkError&) {
       ++failures;
@@ -43,7 +47,17 @@ bool HostFolders::try_host(HostId host, const std::function<void()>& call) const
       return false;
     }
   }
+  give_up(host);
   return false;
+}
+
+void HostFolders::give_up(HostId host) const {
+  const std::scoped_lock lock(mutex_);
+  if (answering_.erase(host) > 0 && !given_up_.empty() && recalls_ < kRecallsForEachHost * hosts_.size()) {
+    given_up_.clear();
+    ++recalls_;
+  }
+  given_up_.insert(host);
 }
 
 void HostFolders::note_error(HostId host, const std::string& error) const {
@@ -57,18 +71,18 @@ std::map<HostId, std::string> HostFolders::read_errors() const {
 }
 
 Hosts HostFolders::out_of_reach() const {
-  Hosts hosts;
-  for (const auto& [host, failures] : failures_) {
-    if (failures >= kFailuresToGiveUpAHost) {
-      hosts.insert(host);
-    }
-  }
-  return hosts;
+  const std::scoped_lock lock(mutex_);
+  return given_up_;
+}
+
+uint64_t HostFolders::recalls() const {
+  const std::scoped_lock lock(mutex_);
+  return recalls_;
 }
 
 std::multimap<std::string, HostFolders::Copy> HostFolders::list() const {
   std::vector<std::pair<HostId, Inventory>> answers;
-  for (const auto& [host, failures] : failures_) {
+  for (const HostId host : hosts_) {
     answers.push_back({host, {}});
   }
   in_parallel(answers.size(), address_book_.is_local ? 1 : answers.size(), [&](size_t item, size_t) {
@@ -96,7 +110,7 @@ std::multimap<std::string, HostFolders::Copy> HostFolders::list() const {
 
 std::vector<HostFolders::Copy> HostFolders::copies_everywhere(const std::string& name, uint64_t length) const {
   std::vector<Copy> copies;
-  for (const auto& [host, failures] : failures_) {
+  for (const HostId host : hosts_) {
     copies.push_back({host, name, length});
   }
   return copies;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <filesystem>
 #include <list>
 #include <map>
@@ -56,6 +55,8 @@ class HostFolders {
   [[nodiscard]] std::vector<Copy> copies_everywhere(const std::string& name, uint64_t length) const;
   // Those that have been given up.
   [[nodiscard]] Hosts out_of_reach() const;
+  // How often those have been given another chance. A read that has failed meanwhile is worth another try.
+  [[nodiscard]] uint64_t recalls() const;
   // The first that each host has met, if it may have more than it gave.
   [[nodiscard]] std::map<HostId, std::string> read_errors() const;
 
@@ -63,12 +64,17 @@ class HostFolders {
   [[nodiscard]] std::filesystem::path local_folder(HostId host) const;
   // Returns whether it got through. A host is given up after two failures in a row, or each file would wait for it.
   bool try_host(HostId host, const std::function<void()>& call) const;
+  // If it had been answering, the others may be back by now, as when hosts restart in turn.
+  void give_up(HostId host) const;
   void note_error(HostId host, const std::string& error) const;
 
   AddressBook address_book_;
   std::filesystem::path results_;
-  mutable std::map<HostId, std::atomic<int>> failures_;
+  Hosts hosts_;
   mutable std::mutex mutex_;
+  mutable Hosts answering_;
+  mutable Hosts given_up_;
+  mutable uint64_t recalls_ = 0;
   mutable std::map<HostId, std::string> read_errors_;
 };
 
