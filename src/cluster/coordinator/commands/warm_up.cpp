@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/anchored.h"
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/parallel.h"
 #include "base/serialize.h"
 #include "cluster/agent/agent.h"
 #include "cluster/agent/data_folder.h"
@@ -23,6 +25,7 @@
 #include "cluster/store/log_format.h"
 #include "cluster/store/parity.h"
 #include "cluster/store/vote_file.h"
+#include "cluster/transport/wire.h"
 #include "events/timeline.h"
 #include "records/store/folder_tree.h"
 #include "scenario/units.h"
@@ -129,6 +132,16 @@ void require_fit(const Setup& saved, const CheckpointManifest& manifest, const S
   }
 }
 
+using Way = std::pair<HostId, HostId>;  // From a host of the new run, to a lender.
+constexpr const char* kOutOfReach = "this run's hosts cannot reach those that have it";
+
+bool reaches(const AddressBook& hosts, HostId host, const HostAddress& other) try {
+  return hear<Facts>(*hosts.call(host, Inquiry{.neighbour = other}, {}), {hosts.host_timeout, {}})
+      .round_trip.has_value();
+} catch (const NetworkError&) {
+  return false;
+}
+
 class SavedState {
  public:
   explicit SavedState(const fs::path& folder) : folder_(folder) {
@@ -158,8 +171,8 @@ class SavedState {
            "it was not saved on this cluster");
     expect(history_.ledger.shelf.freed_epoch == 0, "`simclock free` has taken its first records off the hosts");
     require_same_files_on(hosts, setup);
-    WarmStart start{history_,
-                    site_ ? loans_for(hosts, setup.hosts - setup.settings.spares.size()) : std::map<HostId, Loan>{}};
+    WarmStart start{history_, site_ ? loans_in_reach_of(hosts, setup.hosts - setup.settings.spares.size())
+                                    : std::map<HostId, Loan>{}};
     if (hosts.is_local) {
       give_to_local_hosts(std::exchange(start.loans, {}), results, hosts);
     }
@@ -219,8 +232,41 @@ class SavedState {
     }
   }
 
+  // That we reach a lender does not show that a host does. Only the ways that are to be used are tried.
+  std::map<HostId, Loan> loans_in_reach_of(const AddressBook& hosts, size_t runners) {
+    constexpr int kMostPlans = 8;
+    constexpr size_t kMostTriedAtOnce = 64;
+    const uint64_t turn = random_id() / 2;
+    std::set<Way> tried;
+    std::set<Way> cut;
+    for (int plan = 0; plan < kMostPlans; ++plan) {
+      std::map<HostId, Loan> loans = loans_for(hosts, runners, turn, cut);
+      std::vector<Way> ways;
+      for (const auto& [host, loan] : loans) {
+        for (const Loan::File& file : loan.files) {
+          for (const HostId holder : file.holders) {
+            if (!hosts.is_local && tried.emplace(host, holder).second) {
+              ways.emplace_back(host, holder);
+            }
+          }
+        }
+      }
+      if (ways.empty()) {
+        return loans;
+      }
+      std::mutex mutex;
+      in_parallel(ways.size(), kMostTriedAtOnce, [&](size_t way, size_t) {
+        if (!reaches(hosts, ways[way].first, site_->address_book().addresses[ways[way].second])) {
+          const std::scoped_lock lock(mutex);
+          cut.insert(ways[way]);
+        }
+      });
+    }
+    throw std::runtime_error(kOutOfReach);
+  }
+
   // Two of the new run's hosts have each file before it begins, so it can lose one at any time.
-  std::map<HostId, Loan> loans_for(const AddressBook& hosts, size_t runners) {
+  std::map<HostId, Loan> loans_for(const AddressBook& hosts, size_t runners, uint64_t turn, const std::set<Way>& cut) {
     const std::vector<HostAddress>& lenders = site_->address_book().addresses;
     const size_t count = hosts.addresses.size();
     std::map<HostId, Loan> loans;
@@ -229,7 +275,7 @@ class SavedState {
       loans[host] = {summary_.run, lenders};
       own_numbers[std::ranges::find(lenders, hosts.addresses[host]) - lenders.begin()] = host;
     }
-    for (uint64_t turn = random_id() / 2; const StoredFile& file : history_.files()) {
+    for (const StoredFile& file : history_.files()) {
       Loan::File lent{file};
       Hosts supplied;
       for (HostId lender = 0; lender < contacts_.size(); ++lender) {
@@ -243,11 +289,16 @@ class SavedState {
       }
       expect(!lent.holders.empty(), "the hosts that answer do not have all of it");
       std::swap(lent.holders.front(), lent.holders[++turn % lent.holders.size()]);
-      for (HostId host = turn % runners; supplied.size() < std::min<size_t>(count, 2); host = (host + 1) % count) {
-        if (supplied.insert(host).second) {
-          loans[host].files.push_back(lent);
+      const size_t copies = std::min<size_t>(count, 2);
+      for (size_t tried = 0; tried < count && supplied.size() < copies; ++tried) {
+        const HostId host = (turn % runners + tried) % count;
+        Loan::File own = lent;
+        std::erase_if(own.holders, [&](HostId holder) { return cut.contains({host, holder}); });
+        if (!own.holders.empty() && supplied.insert(host).second) {
+          loans[host].files.push_back(std::move(own));
         }
       }
+      expect(supplied.size() >= copies, kOutOfReach);
     }
     return loans;
   }
