@@ -1,11 +1,10 @@
 #include "records/analysis/event_account.h"
 
-#include "records/analysis/missed_events.h"
 #include "records/analysis/past_events.h"
 
 namespace simclock::records {
 
-nlohmann::json event_account(const SavedRun& run) {
+nlohmann::json event_account(const SavedRun& run, MissRule rule) {
   const auto names_of = [&](const std::vector<GuestId>& guests) {
     std::vector<std::string> names;
     std::ranges::transform(guests, std::back_inserter(names), [&](GuestId guest) { return run.name_of(guest); });
@@ -27,7 +26,7 @@ nlohmann::json event_account(const SavedRun& run) {
     flips.push_back(
         {{"at_ns", to_ns(at)}, {"guest", run.name_of(guest)}, {"file", file}, {"offset", bit / 8}, {"bit", bit % 8}});
   }
-  const MissedEvents missed = missed_events(run, history);
+  const MissedEvents missed = missed_events(run, history, rule);
   return {{"events", events},
           {"corrupted", flips},
           {"missed_events", missed.count},

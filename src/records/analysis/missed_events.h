@@ -15,6 +15,8 @@ struct MissedEvents {
   // They also tell of guests that were still waiting for their `after`.
   std::vector<std::string> warnings;
 };
-MissedEvents missed_events(const SavedRun& run, const History& history);
+// Releases up to 0.16.0 took no notice of what a guest was given, but never ran with.
+enum class MissRule : uint8_t { kTodays, kEarlier };
+MissedEvents missed_events(const SavedRun& run, const History& history, MissRule rule);
 
 }  // namespace simclock::records

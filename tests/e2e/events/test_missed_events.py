@@ -1,6 +1,7 @@
 """A run counts each event that did not do all that it says, warns of it, and lists only what was applied."""
 
 import csv
+import json
 
 import pytest
 
@@ -175,3 +176,31 @@ def test_a_change_of_bandwidth_leaves_a_given_upload_alone(simclock, kind, own, 
     arrivals = [row["arrival_ns"] for row in run.trace() if row["src"] == "a"]
     assert [round(1e8 / (arrivals[first + 10] - arrivals[first]), 2) for first in range(0, 44, 11)] == megabits
     assert run.trace(format="hops")  # It repeats the links' work from the saved settings.
+
+
+NEW = {"run": "sleep 98"}
+PAUSE, SIGNAL = {"at": "1s", "pause": "a"}, {"at": "2s", "signal": "a", "with": "CONT"}
+UNFELT = {
+    "a late start": ([{"at": "1s", "kill": "a"}, {"at": "30s", "start": "a"} | NEW], "before the event at 30 s"),
+    "a late address": ([{"at": "1s", "kill": "a"}, {"at": "30s", "start": "a", "address": "10.9.9.9"}], "at 30 s"),
+    "a long kill": ([{"at": "1s", "kill": "a", "for": "30s"} | NEW], "a never booted with the new"),
+    "a short kill": ([{"at": "1s", "kill": "a", "for": "1s"} | NEW], None),
+    "a plain late start": ([{"at": "1s", "kill": "a"}, {"at": "30s", "start": "a"}], None),
+    "an endless pause": ([PAUSE, SIGNAL], "did nothing: a stayed paused"),
+    "a kill in a pause": ([PAUSE | {"for": "3s"}, SIGNAL, {"at": "3s", "kill": "a", "for": "0.5s"}], "stayed paused"),
+    "a short pause": ([PAUSE | {"for": "2s"}, SIGNAL], None),
+}
+
+
+@pytest.mark.parametrize("name", UNFELT)
+def test_what_a_guest_never_ran_with_is_missed(simclock, name):
+    events, warning = UNFELT[name]
+    run = simclock.run({"duration": "5s", "guests": {"a": IDLE}, "events": events})
+    assert missed(run)[0] == len(run.warnings) == bool(warning) and (not warning or warning in run.warnings[0])
+    run.verify()
+    # As 0.16.0 counted.
+    earlier = run.summary | {"missed_events": 0, "events_after_end": 0}
+    (run.dir / "summary.json").write_text(json.dumps(earlier))
+    simclock("verify", run.dir)
+    (run.dir / "summary.json").write_text(json.dumps(earlier | {"missed_events": 2}))
+    simclock("verify", run.dir, status=1)

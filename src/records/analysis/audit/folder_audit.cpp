@@ -135,7 +135,12 @@ void compare_events(const SavedRun& run, Findings& findings) {
   if (run.scenario.occurrences.empty() && !claimed.contains("missed_events")) {
     return;
   }
-  const nlohmann::json recorded = event_account(run);
+  nlohmann::json recorded = event_account(run);
+  // 0.16.0 wrote the same records as today, so only the summary's build tells them apart, and that names no release.
+  if (claimed["missed_events"] != recorded["missed_events"] ||
+      claimed["events_after_end"] != recorded["events_after_end"]) {
+    recorded = event_account(run, MissRule::kEarlier);
+  }
   for (const auto& [key, value] : recorded.items()) {
     if (key != "warnings" && claimed[key] != value &&
         (key != "events" || claimed[key] != without_further_settings(value))) {
