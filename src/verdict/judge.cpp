@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/utf8.h"
+#include "verdict/stray_files.h"
 
 namespace simclock::verdict {
 namespace {
@@ -89,6 +90,14 @@ bool is_past_mending(const Comparison& broken, Reduction reduction, const record
   }
 }
 
+std::set<GuestId> guests_with_reports(const scenario::Check& check, const scenario::Cast& cast) {
+  std::set<GuestId> guests(check.from.begin(), check.from.end());
+  for (const scenario::ProcessId reporter : cast.reporters) {
+    guests.insert(reporter.guest);
+  }
+  return guests;
+}
+
 }  // namespace
 
 Judge::Judge(const scenario::Scenario& scenario, const std::filesystem::path& results, std::set<GuestId> finished)
@@ -109,7 +118,10 @@ Finding Judge::make(const scenario::Check& check) {
       break;
   }
   // Its failure would not tell a bug from a report that is missing.
-  const auto gap = unheard ? unheard : find_left_out_file(check);
+  auto gap = unheard ? unheard : find_left_out_file(check);
+  if (!gap) {
+    gap = find_stray_file(run_, scenario_, guests_with_reports(check, cast));
+  }
   return gap ? inconclusive(*gap) : pending({check.command, check.folder, check.timeout.count()});
 }
 
@@ -145,7 +157,8 @@ Finding Judge::check_metric(const scenario::Check& check, const std::optional<st
                            hearing_.is_heard({writer.first, writer.second}));
     }
   }
-  if (basis.with_later_numbers) {
+  const bool counts = metric.reduction == Reduction::kCount;
+  if (basis.with_later_numbers && !counts) {
     figures.emplace_back(check, name + ", with the later matches in its lines,", *basis.with_later_numbers);
   }
   const std::optional<std::string> gap = unheard || basis.omission.empty() ? unheard : basis.omission;
@@ -159,6 +172,13 @@ Finding Judge::check_metric(const scenario::Check& check, const std::optional<st
   }
   if (gap) {
     return inconclusive(*gap);
+  }
+  // A line such as "panic: panic" tells of one event, so this is no failure.
+  if (counts && basis.with_later_numbers && !Comparison(check, name, *basis.with_later_numbers).holds()) {
+    return inconclusive(fmt::format(
+        "{}, but would be {} with the later matches in its lines. If a line is to count once, begin the metric's "
+        "`match` with ^.*",
+        figures.front().finding().detail, *basis.with_later_numbers));
   }
   for (const auto& number : {basis.least, basis.most}) {
     if (keeps_one_number(metric.reduction) && !Comparison(check, name, number->value).holds()) {

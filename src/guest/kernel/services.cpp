@@ -283,7 +283,9 @@ bool Services::may_report(size_t process) const {
   const scenario::Process& spec = spec_of(process);
   const bool is_chore = spec.role == Role::kExec && spec.expect.kind == scenario::Expectation::Kind::kAny;
   const bool is_server = spec.expect.kind == scenario::Expectation::Kind::kRunning;
-  return is_program(process) && (!(is_chore || is_server) || !spec.done.empty());
+  // A run that goes on from this one's state may add a `done`.
+  const bool may_have_done = !spec.done.empty() || guest::world().scenario().may_branch;
+  return is_program(process) && (!(is_chore || is_server) || may_have_done);
 }
 
 void Services::on_change_in_memory(size_t process) {

@@ -62,6 +62,7 @@ class Gauge {
       ++matches_[lines.guest];
       if (counts) {
         values_.emplace_back();
+        later_matches_ += count_later_matches(line);
       } else if (is_unfinished && (group.empty() || may_go_on({group.end(), line.end()}))) {
         cut_line_of_ = guest;
       } else if (std::isnan(take({lines.guest, lines.process}, number_in(group))) &&
@@ -115,6 +116,9 @@ class Gauge {
       values_.insert(values_.end(), later_numbers_.begin(), later_numbers_.end());
       basis_.with_later_numbers = reduce();
     }
+    if (later_matches_ > 0) {
+      basis_.with_later_numbers = exact + later_matches_;
+    }
     measurements.bases[metric_->name] = basis_;
     if (std::isnan(figure)) {
       measurements.warnings.push_back(
@@ -159,6 +163,17 @@ class Gauge {
   bool match_later(re2::StringPiece line, Match& match) const {
     const size_t from = match[0].end() - line.begin() + (match[0].empty() ? 1 : 0);
     return from <= line.size() && pattern_->Match(line, from, line.size(), RE2::UNANCHORED, match.data(), match.size());
+  }
+
+  // Two threads may print their words first, and their newlines afterwards. An empty match shows no further event.
+  [[nodiscard]] uint64_t count_later_matches(re2::StringPiece line) const {
+    uint64_t count = 0;
+    Match match;
+    pattern_->Match(line, 0, line.size(), RE2::UNANCHORED, match.data(), 1);
+    while (!line.empty() && match_later(line, match)) {
+      count += match[0].empty() ? 0 : 1;
+    }
+    return count;
   }
 
   // Two commands may print their answers with no newline between, and a progress line has only carriage returns.
@@ -253,6 +268,7 @@ class Gauge {
   std::vector<bool> reads_;  // By guest.
   std::vector<long double> values_;
   std::vector<long double> later_numbers_;
+  uint64_t later_matches_ = 0;  // For a count.
   Basis basis_;
   std::string misread_;
   std::string cut_line_of_;
