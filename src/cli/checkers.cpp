@@ -68,7 +68,9 @@ std::optional<Finding> run_checker(const verdict::Checker& checker, const std::f
   const pid_t pid =
       start_child({.arguments = words,
                    .descriptors = {nothing.get(), output.writer.get(), output.writer.get(), lifeline.reader.get()},
-                   .folder = checker.folder});
+                   .folder = checker.folder,
+                   // We ignore it, and the writers of a pipeline would inherit that.
+                   .prepare = [] { std::signal(SIGPIPE, SIG_DFL); }});
   output.writer = {};
   Tail tail(output.reader);
   const WallTime began = WallClock::now();
@@ -87,17 +89,31 @@ std::optional<Finding> run_checker(const verdict::Checker& checker, const std::f
   }
   const bool has_exited = end.si_pid != 0 && end.si_code == CLD_EXITED;
   const std::string said = tail.text();
-  const std::string ending =
-      has_exited        ? fmt::format("its command exited with {}", end.si_status)
-      : end.si_pid != 0 ? fmt::format("its command died of signal {}", end.si_status)
-                        : "its command took longer than its `timeout` of " + scenario::format_duration(timeout);
+  const std::string ending = has_exited ? fmt::format("its command exited with {}", end.si_status)
+                             : end.si_pid != 0
+                                 ? fmt::format("its command died of signal {}", end.si_status)
+                                 : fmt::format("{} of {}", verdict::kTimedOut, scenario::format_duration(timeout));
   const bool passed = has_exited && end.si_status == 0;
   return passed ? Finding{Outcome::kPassed, said.empty() ? ending : said}
                 : Finding{Outcome::kFailed, said.empty() ? ending : said + '\n' + ending, ending};
 } catch (const std::system_error& error) {
   return Finding{Outcome::kFailed,
-                 fmt::format("its command could not be run in {}: {}", checker.folder, error.code().message()),
-                 "its command could not be run"};
+                 fmt::format("{} in {}: {}", verdict::kNotRun, checker.folder, error.code().message()),
+                 verdict::kNotRun};
+}
+
+// Nothing tells which of two answers of one checker is right.
+Finding answer_to(const Finding& asked, Finding made) {
+  made.made_by = asked.pending;
+  made.earlier_way = asked.earlier_way;
+  if (made.has_passed() && !asked.earlier_way.empty()) {
+    made.outcome = Outcome::kInconclusive;
+    made.detail = fmt::format(
+        "it passes now, but before {}, and no file near it has changed. If you have mended the checker elsewhere, "
+        "`touch` a file in {}, and resume the study",
+        asked.earlier_way, asked.pending->folder);
+  }
+  return made;
 }
 
 // A study may have been moved with its scenario.
@@ -147,7 +163,7 @@ void run_pending_checks(Summary& summary, const std::filesystem::path& results,
           "{}: {}\n`simclock collect` mends them, and `simclock resume` then runs the command",
           made ? "the results changed while its command ran" : "its command needs the whole results", *damage);
     } else if (made) {
-      check = {.outcome = made->outcome, .detail = made->detail, .way = made->way, .made_by = check.pending};
+      check = answer_to(check, *made);
     }
   }
   // `collect` may have written the summary meanwhile.

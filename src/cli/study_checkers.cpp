@@ -11,8 +11,10 @@
 #include "cli/checkers.h"
 #include "cli/completed_runs.h"
 #include "cli/run_display.h"
+#include "cluster/agent/machine.h"
 #include "cluster/coordinator/reporting/checks.h"
 #include "cluster/results/results_folder.h"
+#include "study/lanes.h"
 #include "study/table.h"
 
 namespace simclock::cli {
@@ -64,6 +66,24 @@ bool has_verdict_of_a_command(const fs::path& results) try {
   return false;
 }
 
+// No more than when each ran after its run. A checker may need a port, a file or the time of its `timeout` to itself.
+size_t most_at_once(const study::Study& study, const fs::path& folder) {
+  size_t most = std::max(cluster::measure_capacity(folder).cores, 1U);
+  for (const study::Study& part : study.by_command(study.points)) {
+    const study::Study here{.guests = part.guests, .local_hosts = part.local_hosts, .cores = part.cores};
+    const bool takes_turns = !part.cluster_file.empty() && part.needs_whole_cluster;
+    const size_t jobs = takes_turns ? 1 : part.jobs > 0 ? part.jobs : most;
+    most = study::lanes_on_this_machine(here, std::min(most, jobs), folder)->most_at_once();
+  }
+  return most;
+}
+
+// Empty if it has passed, or has given no answer.
+std::string way_it_has_failed(const verdict::Finding& check) {
+  const bool has_answered = !check.way.starts_with(verdict::kTimedOut) && !check.way.starts_with(verdict::kNotRun);
+  return check.made_by && check.outcome == verdict::Outcome::kFailed && has_answered ? check.way : check.earlier_way;
+}
+
 }  // namespace
 
 StudyCheckers::StudyCheckers(const study::Study& study, fs::path folder, const fs::path& old_scenario_file,
@@ -85,24 +105,43 @@ std::optional<StudyCheckers::ChangeTimes> StudyCheckers::look_at_files() const {
   return has_seen_all ? std::optional(std::move(times)) : std::nullopt;
 }
 
-bool StudyCheckers::may_have_changed() const { return !changed_at_ || look_at_files() != changed_at_; }
+void StudyCheckers::judge_again() const {
+  Time last_change;
+  for (const auto& [file, time] : changed_at_.value_or(ChangeTimes{})) {
+    last_change = std::max(last_change, time);
+  }
+  judge_all(last_change);
+}
 
-void StudyCheckers::take_verdicts_back(const fs::path& results) const {
+void StudyCheckers::judge_again_if_changed() const {
+  if (!changed_at_) {
+    judge_all({});
+  } else if (look_at_files() != changed_at_) {
+    judge_all({std::numeric_limits<time_t>::max(), 0});
+  }
+}
+
+void StudyCheckers::take_verdicts_back(const fs::path& results, Time last_change) const {
   cluster::ResultsFolder folder(results);
   folder.lock_again();
+  struct stat judged {};
+  const bool is_same_checker = stat((results / "summary.json").c_str(), &judged) != 0 ||
+                               last_change <= Time{judged.st_mtim.tv_sec, judged.st_mtim.tv_nsec};
   Summary summary = folder.summary().value();
   for (auto& [name, check] : summary.checks) {
     if (std::optional<verdict::Checker> command = check.pending ? check.pending : check.made_by) {
       if (command->folder == old_home_) {
         move_checker(*command, home_);
       }
+      std::string earlier_way = is_same_checker ? way_it_has_failed(check) : "";
       check = verdict::pending(std::move(*command));
+      check.earlier_way = std::move(earlier_way);
     }
   }
   folder.write(summary);
 }
 
-void StudyCheckers::judge_again() const {
+void StudyCheckers::judge_all(Time last_change) const {
   std::vector<fs::path> runs;
   for (const study::Point& point : study_.points) {
     if (const fs::path results = folder_ / study_.name_of(point); has_verdict_of_a_command(results)) {
@@ -113,7 +152,7 @@ void StudyCheckers::judge_again() const {
     return;
   }
   fmt::print(stderr, "Running the checks' commands again for {}\n", counted(runs.size(), "run"));
-  const size_t at_once = std::max<size_t>(core_count() / std::max(study_.cores, 1U), 1);
+  const size_t at_once = most_at_once(study_, folder_);
   const auto for_each_run = [&](const std::function<void(const fs::path&)>& work) {
     in_parallel(runs.size(), at_once, [&](size_t run, size_t) { work(runs[run]); });
   };
@@ -124,7 +163,7 @@ void StudyCheckers::judge_again() const {
     }
   });
   // All go first, so that a crash leaves no old verdict beside a new one.
-  for_each_run([this](const fs::path& results) { take_verdicts_back(results); });
+  for_each_run([&](const fs::path& results) { take_verdicts_back(results, last_change); });
   study::write_tables(study_, study::tabulate(study_, folder_), folder_);
   for_each_run([this](const fs::path& results) {
     if (Summary summary = cluster::ResultsFolder(results).summary().value(); interrupts_() == 0) {

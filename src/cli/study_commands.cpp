@@ -12,16 +12,17 @@
 #include "base/on_exit.h"
 #include "base/serialize.h"
 #include "cli/commands.h"
-#include "cli/completed_runs.h"
 #include "cli/results_links.h"
 #include "cli/run_display.h"
 #include "cli/study_checkers.h"
+#include "cli/study_doubts.h"
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/commands/commands.h"
 #include "cluster/coordinator/hosts/host_files.h"
 #include "cluster/results/results_folder.h"
 #include "cluster/store/disk.h"
 #include "records/analysis/text.h"
+#include "scenario/check_reader.h"
 #include "scenario/document/input_log.h"
 #include "scenario/units.h"
 #include "study/runner.h"
@@ -57,6 +58,9 @@ void note_scenario(Study& study, const scenario::Scenario& scenario) {
   study.needs_whole_cluster |=
       std::ranges::any_of(scenario.guests, [](const auto& guest) { return guest.host.has_value(); });
   for (const scenario::Check& check : scenario.checks) {
+    if (const auto program = scenario::find_checker_on_path(check)) {
+      study.checker_folders.insert(without_dots(program->parent_path()));
+    }
     for (const std::string& word : check.command) {
       std::error_code absent;
       const fs::path named =
@@ -205,16 +209,6 @@ void take_back(const Study& study, const std::vector<Point>& asked, const Earlie
 
 constexpr const char* kNoVerdictYet = "No verdict yet, since not all runs have ended.";
 
-// The study's status speaks for the runs that this command has not made, too.
-void require_results_of_others(const Study& study, const std::vector<Point>& made, const fs::path& folder) {
-  const std::set<Point> own(made.begin(), made.end());
-  for (const Point& point : study.points) {
-    if (!own.contains(point)) {
-      require_results_of_completed_run(folder / study.name_of(point));
-    }
-  }
-}
-
 void print_verdict(const Study& study, const fs::path& folder) {
   const study::Verdicts verdicts(study, study.points, folder);
   if (const auto failures = verdicts.failures(); !failures.empty()) {
@@ -230,7 +224,7 @@ void print_verdict(const Study& study, const fs::path& folder) {
 void print_failures(const report::StudyTable& table, const fs::path& folder) {
   constexpr size_t kMostRunsShown = 10;
   for (const report::StudyFailure& failure : table.failures) {
-    fmt::print("{}:\n", records::harmless(failure.title));
+    fmt::print("{}{}\n", records::harmless(failure.title), failure.detail.empty() && failure.runs.empty() ? "" : ":");
     if (!failure.detail.empty()) {
       fmt::print("  {}\n", records::indented(failure.detail, "  "));
     }
@@ -279,10 +273,22 @@ void run_and_tabulate(const Study& study, const std::vector<Point>& points, cons
   if (fs::exists(folder / "junit.xml")) {
     study::write_tables(study, study::tabulate(study, folder), held.path());
   }
-  checkers.judge_again();
+  const auto judge = [&](void (StudyCheckers::*step)() const) {
+    try {
+      (checkers.*step)();
+    } catch (const std::runtime_error& error) {
+      keep_doubt(error.what(), held.path());
+      study::write_tables(study, study::tabulate(study, folder), held.path());
+      throw;
+    }
+  };
+  judge(&StudyCheckers::judge_again);
   study::run_points(study, points, folder, interrupts);
-  if (checkers.may_have_changed()) {
-    checkers.judge_again();
+  judge(&StudyCheckers::judge_again_if_changed);
+  std::optional<std::string> doubt;
+  if (study::Verdicts(study, study.points, folder).have_all_passed()) {
+    doubt = has_earlier_runs ? find_doubt(study, points, folder) : std::nullopt;
+    keep_doubt(doubt, held.path());
   }
   const report::StudyTable table = study::tabulate(study, folder);
   const fs::path page = study::write_tables(study, table, held.path());
@@ -308,14 +314,11 @@ void run_and_tabulate(const Study& study, const std::vector<Point>& points, cons
   } else if (table.failures.empty() && table.unjudged > 0) {
     fmt::print("{}\n", kNoVerdictYet);
   }
+  if (doubt) {
+    throw std::runtime_error(*doubt);
+  }
   if (!table.failures.empty() || table.unjudged > 0) {
     throw CommandFailed{};
-  }
-  // A new run notices only a change to what it reads itself.
-  if (const auto changed = has_earlier_runs ? study::InputBook(folder, study.scenario_file).find_changed_on_hosts(study)
-                                            : std::nullopt) {
-    throw std::runtime_error(
-        fmt::format("{} has changed since the study began, so its verdicts no longer hold", changed->string()));
   }
 }
 
@@ -478,7 +481,6 @@ void start_study(PlannedStudy planned, const fs::path& folder, const std::functi
     take_back(study, points, earlier, held.path());
     throw;
   }
-  require_results_of_others(study, points, folder);
 }
 
 void resume_study(const fs::path& folder, const std::function<int()>& interrupts) {
@@ -505,7 +507,6 @@ void resume_study(const fs::path& folder, const std::function<int()>& interrupts
   std::vector<Point> points = study.points;
   std::erase_if(points, [&](const Point& point) { return study::is_done(folder / study.name_of(point)); });
   run_and_tabulate(study, points, folder, old_scenario_file, interrupts);
-  require_results_of_others(study, points, folder);
 }
 
 void keep_out_of_studies(const fs::path& results) try {

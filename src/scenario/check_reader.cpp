@@ -4,6 +4,8 @@
 #include <re2/re2.h>
 #include <unistd.h>
 
+#include <boost/algorithm/string/split.hpp>
+
 #include "base/folders.h"
 #include "scenario/document/budget.h"
 #include "scenario/document/input_file.h"
@@ -65,6 +67,9 @@ void read_checker(const Field& entry, const std::filesystem::path& file, Check& 
       }
     }
   }
+  if (const auto program = find_checker_on_path(check)) {
+    InputLog::note_alias(check.command.front() + "\nchecker", *program);
+  }
   if (std::string& program = check.command.front(); program.find('/') != std::string::npos) {
     program = path_beside(std::filesystem::path(check.folder) / file.filename(), program);
     if (access(program.c_str(), X_OK) != 0) {
@@ -116,6 +121,22 @@ void require_reporters(const Field& entry, const Check& check, const std::vector
 }
 
 }  // namespace
+
+std::optional<std::filesystem::path> find_checker_on_path(const Check& check) {
+  const char* path = std::getenv("PATH");
+  if (path == nullptr || check.command.empty() || check.command.front().find('/') != std::string::npos) {
+    return std::nullopt;
+  }
+  std::vector<std::string> folders;
+  for (const std::string& folder : boost::split(folders, std::string(path), [](char each) { return each == ':'; })) {
+    const std::filesystem::path program = std::filesystem::path(check.folder) / folder / check.command.front();
+    if (std::error_code absent;
+        std::filesystem::is_regular_file(program, absent) && access(program.c_str(), X_OK) == 0) {
+      return program;
+    }
+  }
+  return std::nullopt;
+}
 
 void read_checks(const std::vector<Field>& entries, const std::filesystem::path& file, const GuestList& guest_list,
                  Scenario& scenario) {

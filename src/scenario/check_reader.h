@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "scenario/document/field.h"
@@ -11,5 +12,8 @@ namespace simclock::scenario {
 // Reads `checks` into a scenario that has its metrics and processes. Commands are looked for beside `file`.
 void read_checks(const std::vector<Field>& entries, const std::filesystem::path& file, const GuestList& guest_list,
                  Scenario& scenario);
+
+// The file that a check's command would run now, if it is named without a slash.
+std::optional<std::filesystem::path> find_checker_on_path(const Check& check);
 
 }  // namespace simclock::scenario

@@ -168,6 +168,35 @@ Inputs InputBook::read() const try {
   throw InputError(fmt::format("{} is damaged: {}", (folder_ / kInputsFile).string(), error.what()));
 }
 
+std::optional<fs::path> InputBook::find_disagreement(const Inputs& known, const Inputs& inputs) const {
+  if (const auto file = cluster::find_disagreement(known.sightings, inputs.sightings)) {
+    return file;
+  }
+  for (const auto& file : {find_difference(inputs.files, known.places), find_difference(inputs.places, known.files)}) {
+    if (file) {
+      return without_dots(*file);
+    }
+  }
+  for (const auto part : kPartsWithPaths) {
+    const std::optional<std::string> key = find_difference(inputs.*part, known.*part);
+    if (!key) {
+      continue;
+    }
+    if (part != &Inputs::meanings) {
+      return without_dots(path_of(*key));
+    }
+    const std::string name = key->substr(0, key->find('\n'));
+    if (key->starts_with('$') || key->find("\nimage for ") != std::string::npos) {
+      throw InputError(fmt::format("{} is not what it was in the study's earlier runs", name));
+    }
+    throw InputError(
+        fmt::format("'{}' names another file than in the study's earlier runs; look at PATH, HOME and the folder "
+                    "that they were run from",
+                    name));
+  }
+  return std::nullopt;
+}
+
 std::optional<fs::path> InputBook::enter(const Inputs& inputs) const {
   const auto turn = fs::exists(folder_ / kStudyFile) ? std::optional(FolderLock::take_turn(folder_)) : std::nullopt;
   Inputs known = read();
@@ -178,40 +207,39 @@ std::optional<fs::path> InputBook::enter(const Inputs& inputs) const {
              difference && !inputs.traits.empty()) {
     throw InputError("each host of this run is unlike those of the study's earlier runs: " + *difference);
   }
-  if (const auto file = cluster::find_disagreement(known.sightings, inputs.sightings)) {
-    return file;
-  }
   // Only a run that is about to begin takes this machine's cache.
   if (auto library = inputs.files.empty() ? std::nullopt : find_other_library()) {
     return library;
   }
-  for (const auto& file : {find_difference(inputs.files, known.places), find_difference(inputs.places, known.files)}) {
-    if (file) {
-      return without_dots(*file);
-    }
+  if (auto file = find_disagreement(known, inputs)) {
+    return file;
   }
   for (const auto part : kPartsWithPaths) {
-    for (const auto& [key, hash] : inputs.*part) {
-      const auto [entry, is_new] = (known.*part).emplace(key, hash);
-      if (entry->second != hash && part == &Inputs::meanings &&
-          (key.starts_with('$') || key.find("\nimage for ") != std::string::npos)) {
-        throw InputError(
-            fmt::format("{} is not what it was in the study's earlier runs", key.substr(0, key.find('\n'))));
-      }
-      if (entry->second != hash && part == &Inputs::meanings) {
-        throw InputError(
-            fmt::format("'{}' names another file than in the study's earlier runs; look at PATH, HOME and the folder "
-                        "that they were run from",
-                        key.substr(0, key.find('\n'))));
-      }
-      if (entry->second != hash) {
-        return without_dots(path_of(key));
-      }
-      has_grown |= is_new;
+    for (const auto& entry : inputs.*part) {
+      has_grown |= (known.*part).insert(entry).second;
     }
   }
   if (has_grown) {
     write_file_durably(folder_ / kInputsFile, as_view(nlohmann::json(with_keys(known, escaped)).dump() + '\n'));
+  }
+  return std::nullopt;
+}
+
+std::optional<fs::path> InputBook::compare(const std::function<std::optional<Inputs>()>& next) const {
+  constexpr std::array kOfScenario{&Inputs::files, &Inputs::meanings, &Inputs::links, &Inputs::images};
+  const Inputs known = read();
+  Inputs unseen = known;
+  while (std::ranges::any_of(kOfScenario, [&](const auto part) { return !(unseen.*part).empty(); })) {
+    const std::optional<Inputs> inputs = next();
+    if (!inputs) {
+      break;
+    }
+    if (auto file = find_disagreement(known, *inputs)) {
+      return file;
+    }
+    for (const auto part : kOfScenario) {
+      std::erase_if(unseen.*part, [&](const auto& entry) { return (*inputs.*part).contains(entry.first); });
+    }
   }
   return std::nullopt;
 }
@@ -224,19 +252,17 @@ std::optional<fs::path> InputBook::find_other_library() const {
   return find_other_version(cluster::library_names_in(cluster::read_loader_cache()));
 }
 
-std::optional<fs::path> InputBook::find_changed_on_hosts(const Study& study) const try {
+std::optional<fs::path> InputBook::find_changed_on_hosts(const Study& study) const {
   const Inputs::Hashes sightings = read().sightings;
   std::optional<cluster::ChangedFile> changed;
   if (study.cluster_file.empty()) {
     changed = cluster::find_changed_file(sightings, study.epoch_seconds);
-  } else if (std::error_code gone; !sightings.empty() && fs::exists(study.cluster_file, gone)) {
+  } else if (!sightings.empty()) {
     cluster::Site site(study.cluster_file, folder_, 0, cluster::new_run_id());
     changed = cluster::find_changed_file(sightings, study.epoch_seconds, site.address_book(),
                                          site.address_book().addresses.size());
   }
   return changed && changed->is_everywhere ? std::optional(changed->path) : std::nullopt;
-} catch (const cluster::NetworkError&) {
-  return std::nullopt;  // Nor can any run be added.
 }
 
 std::optional<fs::path> InputBook::find_changed(bool is_host) const {

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -53,18 +54,23 @@ class InputBook {
   // meanings.
   [[nodiscard]] std::optional<std::filesystem::path> enter(const Inputs& inputs) const;
 
+  // As `enter`, but it adds nothing. It takes what runs would read now from `next`, until that has none left, or all
+  // that the scenario has ever read has been seen.
+  [[nodiscard]] std::optional<std::filesystem::path> compare(const std::function<std::optional<Inputs>()>& next) const;
+
   // The file of a sighting that was entered otherwise.
   [[nodiscard]] std::optional<std::filesystem::path> find_other_version(const Inputs::Hashes& sightings) const;
 
   // One that is no longer as it was entered. Hosts' files are looked at if this machine is the host.
   [[nodiscard]] std::optional<std::filesystem::path> find_changed(bool is_host) const;
 
-  // A file, link or folder that guests have met, and that no host has as it was.
+  // A file, link or folder that guests have met, and that no host has as it was. Throws if no host can be asked.
   [[nodiscard]] std::optional<std::filesystem::path> find_changed_on_hosts(const Study& study) const;
 
  private:
   // A library that guests have looked up, and that this machine's loader would now find elsewhere.
   [[nodiscard]] std::optional<std::filesystem::path> find_other_library() const;
+  [[nodiscard]] std::optional<std::filesystem::path> find_disagreement(const Inputs& known, const Inputs& inputs) const;
   [[nodiscard]] Inputs read() const;
   [[nodiscard]] std::string key_of(const std::filesystem::path& path) const;
   [[nodiscard]] std::filesystem::path path_of(const std::string& key) const;

@@ -143,7 +143,7 @@ void Study::join(const fs::path& folder) {
     throw InputError(fmt::format("the study in {} {}, {}", folder.string(), difference, kCannotJoin));
   }
   if (!earlier) {
-    for (const char* name : {"runs.csv", "report.html", "junit.xml", kInputsFile}) {
+    for (const char* name : {"runs.csv", "report.html", "junit.xml", kInputsFile, kDoubtFile}) {
       require_free(folder / name);
     }
   }
@@ -160,6 +160,9 @@ void Study::join(const fs::path& folder) {
     id = earlier->id;
     epoch_seconds = earlier->epoch_seconds;
     earlier_batches = batches_left_by(*earlier, *this);
+    std::erase_if(metrics, [&](const std::string& name) { return std::ranges::count(earlier->metrics, name) > 0; });
+    metrics.insert(metrics.begin(), earlier->metrics.begin(), earlier->metrics.end());
+    checker_folders.insert(earlier->checker_folders.begin(), earlier->checker_folders.end());
   }
   std::erase_if(points, [&](const Point& point) { return known.contains(point); });
   for (const Point& point : points) {

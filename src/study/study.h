@@ -15,6 +15,8 @@
 namespace simclock::study {
 
 inline constexpr const char* kStudyFile = "study.json";
+// It is there while something keeps a study from passing that none of its runs shows, and says what.
+inline constexpr const char* kDoubtFile = "doubt.txt";
 
 // The past that some runs have in common. It is run once, from the scenario of the first.
 struct WarmUp {

@@ -20,6 +20,8 @@ class Verdicts {
   [[nodiscard]] bool has_checks() const { return !checks_.empty(); }
   [[nodiscard]] size_t unjudged() const { return completion_.unjudged.size(); }
   [[nodiscard]] std::string open_shortfall() const;
+  // Whether the study passes, unless it is in doubt as a whole.
+  [[nodiscard]] bool have_all_passed() const { return unjudged() == 0 && failures_of_runs().empty(); }
   // By check, after the runs that failed of themselves. Those that are inconclusive come last.
   [[nodiscard]] std::vector<report::StudyFailure> failures() const;
   // A test suite for each check, with a case for each run.
@@ -38,6 +40,9 @@ class Verdicts {
     [[nodiscard]] std::string as_suite(const std::string& name) const;
   };
 
+  [[nodiscard]] std::vector<report::StudyFailure> failures_of_runs() const;
+
+  std::string doubt_;
   Check completion_;
   std::map<std::string, Check> checks_;
 };

@@ -27,6 +27,9 @@ struct Checker {
 inline constexpr const char* kUnfinished = "the run did not reach its end";
 inline constexpr const char* kNoFigure = "no figure";
 inline constexpr const char* kUnreadable = "unreadable";
+// The ways of a command that has given no answer begin so.
+inline constexpr const char* kTimedOut = "its command took longer than its `timeout`";
+inline constexpr const char* kNotRun = "its command could not be run";
 
 // What has come of one check. Members are named as the keys of summary.json are.
 struct Finding {
@@ -37,6 +40,8 @@ struct Finding {
   std::optional<Checker> pending;  // It has yet to run, and the check counts as failed until then.
   std::optional<Checker> made_by;  // The same, once it has run.
   bool is_converted = false;       // Its `way` was read from an earlier release's words, whose summary stays as it was.
+  // How its command has failed before, if nothing shows that it has changed since. It cannot pass then.
+  std::string earlier_way;
 
   [[nodiscard]] bool has_passed() const { return outcome == Outcome::kPassed && !pending; }
 };

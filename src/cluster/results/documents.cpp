@@ -31,6 +31,9 @@ void to_json(nlohmann::json& json, const Finding& check) {
   if (check.made_by) {
     json["made_by"] = *check.made_by;
   }
+  if (!check.earlier_way.empty()) {
+    json["earlier_way"] = check.earlier_way;
+  }
 }
 void from_json(const nlohmann::json& json, Finding& check) {
   const Outcome otherwise = json.value("inconclusive", false) ? Outcome::kInconclusive : Outcome::kFailed;
@@ -44,6 +47,7 @@ void from_json(const nlohmann::json& json, Finding& check) {
   if (json.contains("made_by")) {
     from_json(json["made_by"], check.made_by.emplace(Checker{}));
   }
+  check.earlier_way = json.value("earlier_way", "");
   if (!json.contains("way")) {
     convert_earlier(check);
   }

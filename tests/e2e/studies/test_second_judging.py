@@ -1,0 +1,145 @@
+"""A study that judges its runs again, or is asked again for its verdict, says no more than it knows."""
+
+import os
+
+import pytest
+
+from support.images import busybox_layer, tar_of
+from support.printing import shell
+from support.tables import rows_of
+
+
+def judged_by(simclock, script):
+    """The checker has a folder to itself, and may leave files in the one above."""
+    (home := simclock.folder / "home").mkdir()
+    (home / "check").write_text(script)
+    scenario = {"duration": "1s", "guests": {"g": shell("true")}, "checks": {"safe": {"command": "/bin/sh check"}}}
+    return simclock.scenario_file(scenario).rename(home / "scenario.yaml")
+
+
+def program(path, script):
+    path.parent.mkdir(exist_ok=True)
+    path.write_text("#!/bin/sh\n" + script)
+    path.chmod(0o755)
+
+
+def verdicts(study):
+    return [row["verdict"] for row in rows_of(study)]
+
+
+def assert_in_doubt(simclock, study, why):
+    assert why in simclock("resume", study.dir, status=1).stderr
+    for _ in range(2):
+        assert why in (study.dir / "junit.xml").read_text() and 'errors="1"' in (study.dir / "junit.xml").read_text()
+        assert "Verdict: inconclusive" in simclock("status", study.dir).stdout
+        simclock("report", study.dir)
+
+
+def assert_passes(simclock, study):
+    simclock("resume", study.dir)
+    assert "<error" not in (study.dir / "junit.xml").read_text()
+    assert "inconclusive" not in simclock("status", study.dir).stdout
+
+
+@pytest.mark.parametrize("limit", ["jobs", "cores"])
+def test_checkers_run_no_more_at_once_than_their_runs_did(simclock, limit):
+    scenario = judged_by(simclock, "mkdir ../alone && sleep 0.2 && rmdir ../alone")
+    allowed = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {max(allowed)} if limit == "cores" else allowed)
+    try:
+        study = simclock.run(scenario, seeds="1..3", cores=1, jobs=1 if limit == "jobs" else None)
+        simclock("resume", study.dir)
+    finally:
+        os.sched_setaffinity(0, allowed)
+
+
+def test_a_checker_that_changes_its_mind_does_not_pass_until_it_is_seen_to_change(simclock):
+    scenario = judged_by(simclock, "test -e ../content")
+    study = simclock.run(scenario, seeds="1", status=1)
+    (simclock.folder / "content").touch()
+    for _ in range(2):
+        assert "before its command exited with 1" in simclock("resume", study.dir, status=1).stdout
+        assert verdicts(study) == ["inconclusive"]
+        simclock("verify", study.dir / "seed-1")
+    scenario.with_name("check").touch()
+    simclock("resume", study.dir)
+
+
+def test_a_checker_on_the_path_is_an_input(simclock, monkeypatch):
+    first, second = simclock.folder / "first", simclock.folder / "second"
+    monkeypatch.setenv("PATH", f"{first}:{second}:{os.environ['PATH']}")
+    program(second / "audit", "true")
+    scenario = {"duration": "1s", "guests": {"g": shell("true")}, "checks": {"safe": {"command": "audit"}}}
+    study = simclock.run(scenario, seeds="1")
+    program(first / "audit", "exit 0")
+    assert_in_doubt(simclock, study, "'audit' names another file")
+    (first / "audit").unlink()
+    assert_passes(simclock, study)
+
+
+def test_a_checker_on_the_path_that_changes_in_the_last_run_judges_again(simclock, monkeypatch):
+    (home := simclock.folder / "home").mkdir()
+    tools = simclock.folder / "tools"
+    monkeypatch.setenv("PATH", f"{tools}:{os.environ['PATH']}")
+    program(tools / "audit", f"mv {tools}/next {tools}/audit")
+    program(tools / "next", "false")
+    scenario = {"duration": "1s", "guests": {"g": shell("true")}, "checks": {"safe": {"command": "audit"}}}
+    study = simclock.run(simclock.scenario_file(scenario).rename(home / "scenario.yaml"), seeds="1", status=1)
+    assert verdicts(study) == ["failed"]
+
+
+def test_a_finished_study_does_not_pass_with_another_value_of_a_variable(simclock, monkeypatch):
+    (images := simclock.folder / "images").mkdir()
+    (images / "box.tar").write_bytes(tar_of(busybox_layer()))
+    project = {"services": {"g": {"image": "box", "command": "echo ${TAG}"}}, "x-simclock": {"duration": "1s"}}
+    monkeypatch.setenv("TAG", "1")
+    study = simclock.run(project, images="images", seeds="1")
+    monkeypatch.setenv("TAG", "2")
+    assert_in_doubt(simclock, study, "$TAG is not what it was")
+    monkeypatch.setenv("TAG", "1")
+    assert_passes(simclock, study)
+
+
+def test_added_runs_do_not_pass_with_a_changed_file_that_only_earlier_ones_read(simclock):
+    for name in "ab":
+        (simclock.folder / name).write_text("old")
+    scenario = {"duration": "1s", "vars": {"n": "a"}, "guests": {"g": {"run": "true", "files": ["{{n}}"]}}}
+    study = simclock.run(file := simclock.scenario_file(scenario), vary="vars.n=a")
+    (simclock.folder / "a").write_text("new")
+    assert "/a has changed" in simclock.run(file, vary="vars.n=b", out=study.dir, status=1).said
+
+
+def test_a_study_is_in_doubt_while_no_host_tells_of_its_files(make_rig, simclock):
+    rig = make_rig(1)
+    study = rig.start({"duration": "1s", "guests": {"g": shell("true")}}, seeds="1").wait()
+    rig.kill_agent(0)
+    assert "no host says" in rig.resume(study.dir, cluster=None).wait(status=1).said
+    assert 'errors="1"' in (study.dir / "junit.xml").read_text()
+    rig.start_agent(0)
+    rig.resume(study.dir, cluster=None).wait()
+
+
+def test_a_study_with_a_damaged_run_is_in_doubt(simclock):
+    study = simclock.run({"duration": "1s", "guests": {"g": shell("echo word")}}, seeds="1")
+    (study.dir / "seed-1/guests/g/stdout").unlink()
+    assert_in_doubt(simclock, study, "does not hold its results")
+    simclock("collect", study.dir / "seed-1")
+    assert_passes(simclock, study)
+
+
+def test_added_runs_keep_the_columns_of_earlier_ones(simclock):
+    scenario = simclock.scenario_file({"duration": "1s", "guests": {"g": shell("echo a=1; echo b=2")}})
+    study = simclock.run(scenario, vary="metrics={a: {match: 'a=(.*)'}}")
+    simclock.run(scenario, vary="metrics={b: {match: 'b=(.*)'}}", out=study.dir)
+    assert [(row["a"], row["b"]) for row in rows_of(study)] == [("1", ""), ("", "2")]
+
+
+@pytest.mark.parametrize("cut, is_used", [([2, 3, 4], False), ([2], True)])
+def test_a_state_is_lent_only_to_hosts_that_reach_it(simclock, make_rig, cut, is_used):
+    rig = make_rig(5)
+    scenario = {"duration": "2s", "guests": {"g": shell("sleep 1.5; echo woke")}}
+    rig.start(scenario, until="1s", save="state", cluster=rig.cluster_file([0, 1])).wait()
+    rig.split([0, 1], cut)
+    run = rig.start(scenario, cluster=rig.cluster_file([2, 3, 4]), **{"from": "state"}).wait()
+    assert ("goes on from the saved state" if is_used else "cannot reach those that have it") in run.said
+    assert run.stdout("g") == "woke\n"
