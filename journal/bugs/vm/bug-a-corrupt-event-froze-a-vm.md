@@ -11,6 +11,9 @@ held for init's order.
 while programs are held. Init may still have to wait for a request that the disk had before, such as a slow commit. Programs are then let
 go after 1 ms, and the flip is listed at the instant when it came.
 
+**First try.** The flip in 128 MiB still came 0.36 s late, since Linux throttled init as a writer of dirty pages. Init now writes its own
+pages back as it copies.
+
 **Not taken.** The worker could flip the bytes that it serves, with no copy. But pages of programs are shared between VMs, and the results
 and a new image would each have to learn of such flips.
 

@@ -119,7 +119,7 @@ else:
 @pytest.mark.parametrize("is_syncing", [False, True], ids=["idle", "syncing"])
 def test_corrupting_a_large_mounted_file_stops_no_program(simclock, kind, is_syncing):
     (simclock.folder / "db").mkdir()
-    (simclock.folder / "db/table").write_bytes(b"row " * (4 << 20))
+    (simclock.folder / "db/table").write_bytes(b"row " * (8 << 20))
     script = f"""
 began = time.monotonic()
 if {is_syncing} and os.fork() == 0:
@@ -133,7 +133,9 @@ while last < began + 9:
 print(longest, open("/db/table", "rb").read().count(b"row "))
 """
     events = [{"at": "1s", "corrupt": "a", "files": "/db/table"}]
-    run = run_of(simclock, kind, python(script), events, mounts={"/db": "db"}, disk={"like": "cloud", "fsync": "2s"})
+    # A writer of so much would be throttled in so little memory.
+    keys = {"mounts": {"/db": "db"}, "disk": {"like": "cloud", "fsync": "2s"}, "memory": "128MiB"}
+    run = run_of(simclock, kind, python(script), events, **keys)
     longest, rows = run.stdout("a").split()
-    assert float(longest) < 0.013 and int(rows) == (4 << 20) - 1
+    assert float(longest) < 0.013 and int(rows) == (8 << 20) - 1
     assert is_syncing or run.summary["corrupted"][0]["at_ns"] < 1.001e9

@@ -60,6 +60,20 @@ static void watch(struct address_space* file, u64 bit) {
   unmap_mapping_pages(file, bit / BITS_PER_BYTE >> PAGE_SHIFT, 1, false);
 }
 
+// Once programs run, init writes nothing else that is large. Its requests take no time, but a throttled writer sleeps.
+bool simclock_writes_back_itself(struct address_space* file) {
+  enum { MOST_DIRTY_PAGES = 256 };
+
+  if (!is_global_init(current) || !simclock_counts_programs) {
+    return false;
+  }
+  if (current->nr_dirtied >= MOST_DIRTY_PAGES) {
+    current->nr_dirtied = 0;
+    filemap_write_and_wait(file);
+  }
+  return true;
+}
+
 static void flip_on_disk(struct block_device* device, u64 bit) {
   simclock_ask(SIMCLOCK_DISK_FLIP, simclock_disk_of(device)->first_sector * SECTOR_SIZE * BITS_PER_BYTE + bit, NULL, 0);
 }
