@@ -6,8 +6,10 @@
 
 **Cause:** User-mode Linux saves the stack's settings in the frame, but never reads them back. It also reads the vector registers through a null pointer, where x86 resets them.
 
-**Fix:** the return from a handler does both as on x86.
+A second search found two more: a signal whose handler had no restorer vanished, and a frame with an impossible `mxcsr` killed its program past any handler.
 
-**Test:** the cases `other_stack` and `no_vectors` of `test_a_vm_answers_as_linux_on_x86_does`.
+**Fix:** the first two are done as on x86, and the others raise a `SIGSEGV` that can be caught.
+
+**Test:** the first four cases of `test_a_vm_answers_as_linux_on_x86_does`.
 
 **Cost:** each return copies 24 more bytes, which are charged. So the digest of a VM that catches signals changes.

@@ -14,7 +14,12 @@ CORNERS = c_source("vms/x86_corners.c")
     [
         ("other_stack", "1 1"),
         ("no_vectors", "0x1f80"),
+        ("impossible_vectors", "caught 11"),
+        ("no_way_back", "caught 11"),
         ("impossible_base", "1"),
+        ("impossible_base_of_child", "1"),
+        ("end_of_exec", "59 0"),
+        ("no_code_segment", "5 256"),
         ("cleared_flag", "0"),
         ("childs_base", "4096 256"),
         ("half_a_register", "5 256"),

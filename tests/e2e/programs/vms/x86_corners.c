@@ -1,7 +1,7 @@
 // x86_corners CASE: prints what happens in a corner of Linux that is written anew for each kind of CPU.
-#define _GNU_SOURCE
 #include <asm/prctl.h>
 #include <errno.h>
+#include <sched.h>
 #include <signal.h>
 #include <stddef.h>
 #include <stdio.h>
@@ -27,6 +27,15 @@ static void tell_stack(int signal, siginfo_t* info, void* context) {
 
 static void drop_vectors(int signal, siginfo_t* info, void* context) {
   ((ucontext_t*)context)->uc_mcontext.fpregs = NULL;
+}
+
+static void spoil_vectors(int signal, siginfo_t* info, void* context) {
+  ((ucontext_t*)context)->uc_mcontext.fpregs->mxcsr = -1;
+}
+
+static void say_caught(int signal, siginfo_t* info, void* context) {
+  dprintf(1, "caught %d", signal);
+  _exit(0);
 }
 
 static void tell_fault(int signal, siginfo_t* info, void* context) {
@@ -69,6 +78,28 @@ int main(int count, char** words) {
     catch_with(SIGUSR1, drop_vectors);
     raise(SIGUSR1);
     printf("%#x", __builtin_ia32_stmxcsr());
+  } else if (strcmp(name, "impossible_vectors") == 0) {
+    catch_with(SIGSEGV, say_caught);
+    catch_with(SIGUSR1, spoil_vectors);
+    raise(SIGUSR1);
+  } else if (strcmp(name, "no_way_back") == 0) {
+    catch_with(SIGSEGV, say_caught);
+    syscall(SYS_rt_sigaction, SIGUSR1, (void* [4]){say_caught}, NULL, 8);
+    raise(SIGUSR1);
+  } else if (strcmp(name, "end_of_exec") == 0) {
+    if (fork() == 0) {
+      ptrace(PTRACE_TRACEME, 0, 0, 0);
+      execl(words[0], words[0], "nothing", NULL);
+    }
+    const pid_t child = wait(NULL);
+    ptrace(PTRACE_GETREGS, child, 0, &registers);
+    printf("%lld %d", registers.orig_rax, end_of(child));
+  } else if (strcmp(name, "no_code_segment") == 0) {
+    const pid_t child = stopped_child();
+    const int error = ptrace(PTRACE_POKEUSER, child, offsetof(struct user, regs.cs), 0) < 0 ? errno : 0;
+    printf("%d %d", error, end_of(child));
+  } else if (strcmp(name, "impossible_base_of_child") == 0) {
+    printf("%d", syscall(SYS_clone, CLONE_SETTLS | SIGCHLD, 0, 0, 0, 1L << 62) < 0 ? errno : 0);
   } else if (strcmp(name, "impossible_base") == 0) {
     printf("%d", syscall(SYS_arch_prctl, ARCH_SET_GS, 1L << 62) < 0 ? errno : 0);
   } else if (strcmp(name, "cleared_flag") == 0) {

@@ -7,6 +7,7 @@
 #include <linux/sched/signal.h>
 
 #include <kern_util.h>
+#include <registers.h>
 
 #include "board.h"
 
@@ -74,17 +75,25 @@ static void begin_counting(struct uml_pt_regs* registers) {
   }
 }
 
-static void begin_run(struct uml_pt_regs* registers) {
-  struct arch_thread* thread = &current->thread.arch;
+// A debugger or a signal's frame can ask for what the CPU would refuse. It is put right, so that a handler can run.
+static bool mend_impossible_state(struct uml_pt_regs* registers) {
+  unsigned long unused[MAX_REG_NR];
 
   // The translator knows only 64-bit code. In place it would be free, and the host would answer its `rdrand`.
   if ((u16)UPT_CS(registers) == CODE_SEGMENT_OF_32_BITS) {
     panic("%s has entered a 32-bit code segment, which simclock cannot run", current->comm);
   }
-  // A debugger or a signal's frame can ask for what the CPU would refuse.
-  if ((u16)UPT_CS(registers) != SIMCLOCK_CODE_SEGMENT || !simclock_is_vector_state_valid(registers->fp)) {
-    fatal_sigsegv();
+  if ((u16)UPT_CS(registers) == SIMCLOCK_CODE_SEGMENT && simclock_is_vector_state_valid(registers->fp)) {
+    return false;
   }
+  UPT_CS(registers) = SIMCLOCK_CODE_SEGMENT;
+  get_safe_registers(unused, registers->fp);
+  return true;
+}
+
+static void begin_run(struct uml_pt_regs* registers) {
+  struct arch_thread* thread = &current->thread.arch;
+
   thread->interventions_seen = simclock_interventions;
   run =
       (typeof(run)){.is_watching = simclock_arm_watchpoints(),
@@ -412,6 +421,10 @@ static void end_counting(struct uml_pt_regs* registers, struct simclock_stop* st
 struct simclock_stop simclock_compute(struct uml_pt_regs* registers) {
   struct simclock_stop stop;
 
+  if (mend_impossible_state(registers)) {
+    force_sig(SIGSEGV);
+    return (struct simclock_stop){};
+  }
   begin_run(registers);
   stop = run_until_own_stop(registers);
   // Also after a run in place, in which the host may have lost the address. CPUs differ in when they record the others.
