@@ -11,6 +11,9 @@
 namespace simclock::rootfs {
 namespace {
 
+// Tapes, `dd` and bsdtar pad a stream with zeros, with which no frame or member begins.
+ByteView without_padding(ByteView rest) { return {std::ranges::find_if(rest, std::identity{}), rest.end()}; }
+
 // libarchive cannot be told to take the windows of `zstd --long=28` and above, which Docker does.
 class ZstdReader {
  public:
@@ -24,6 +27,9 @@ class ZstdReader {
       rest_ = rest_.empty() ? input_() : rest_;
       if (rest_.empty() && !is_within_frame_) {
         break;
+      }
+      if (rest_ = is_within_frame_ ? rest_ : without_padding(rest_); rest_.empty() && !is_within_frame_) {
+        continue;
       }
       ZSTD_inBuffer in{rest_.data(), rest_.size(), 0};
       const size_t status = ZSTD_decompressStream(state_.get(), &out, &in);
@@ -63,8 +69,7 @@ class GzipReader {
         if (rest_.empty()) {
           break;
         }
-        // Tapes and `dd` pad with zeros, and gzip accepts that.
-        rest_ = ByteView(std::ranges::find_if(rest_, std::identity{}), rest_.end());
+        rest_ = without_padding(rest_);
         if (rest_.empty()) {
           continue;
         }

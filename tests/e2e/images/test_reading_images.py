@@ -219,6 +219,12 @@ def test_gzip_may_have_several_members_and_padding(simclock, last_size):
     assert simclock.run(scenario_of("good.tgz", "wc -c </last")).stdout("box") == f"{last_size}\n"
 
 
+def test_zstd_may_be_padded_as_bsdtar_does_in_a_pipe(simclock):
+    packed = subprocess.check_output(["zstd", "-1"], input=tar_of([*busybox_layer(), file("last", "whole")]))
+    (simclock.folder / "good.tzst").write_bytes(packed + bytes(700))
+    assert simclock.run(scenario_of("good.tzst", "cat /last")).stdout("box") == "whole"
+
+
 def test_an_image_that_holds_a_clusters_key_is_refused(simclock):
     simclock("keygen", "cluster.key")
     layout = make_layout(simclock, [file("app/cluster.key", simclock.folder / "cluster.key")])
