@@ -182,7 +182,8 @@ Assertions read_assertions(const SavedRun& run, const std::vector<GuestId>& gues
     try {
       for (const Json& report : reports_in(text)) {
         if (report.contains("simclock_unheard")) {
-          throw std::invalid_argument("another file was moved or linked to the name sdk.jsonl; append to that instead");
+          throw std::invalid_argument(
+              "another file was moved or linked to the name sdk.jsonl, or that got a hard link; append to it instead");
         }
         if (report.contains("antithesis_assert")) {
           add(assertions, assertion_in(report["antithesis_assert"], occasion));

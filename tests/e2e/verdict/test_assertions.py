@@ -215,3 +215,14 @@ def test_no_check_passes_once_another_file_is_named_sdk_jsonl(simclock, kind, na
     script = f"cd /tmp; echo '{report(False)}' >reports; {naming} reports sdk.jsonl"
     found = finding(simclock, beside_a_sound_client(shell(script, kind=kind)))
     assert found.startswith("failed") and "moved or linked to the name sdk.jsonl" in found
+
+
+def test_no_check_passes_once_sdk_jsonl_has_a_second_name(simclock, kind):
+    script = f"cd /tmp; touch sdk.jsonl; ln sdk.jsonl other; echo '{report(False)}' >>other"
+    found = finding(simclock, beside_a_sound_client(shell(script, kind=kind)))
+    assert found.startswith("failed") and "hard link" in found
+
+
+def test_reports_are_heard_that_mv_copies_from_memory(simclock, kind):
+    script = f"echo '{report(True)}' >/dev/shm/reports; mv /dev/shm/reports /tmp/sdk.jsonl"
+    assert finding(simclock, beside_a_sound_client(shell(script, kind=kind))).startswith("passed")

@@ -69,7 +69,9 @@ SyscallResult sys_linkat(Thread& thread, int old_folder, UserString old_path, in
   const std::shared_ptr<Node> node = TRY(find_node(thread, old_folder, old_path, lookup));
   const Node* const old_mount = node->mount_point();
   const Place place = TRY(locate(thread, folder, path, LastLink::kKeep));
+  // Either name may be written by afterwards.
   note_new_name(thread.process(), node->name(), place.name);
+  note_new_name(thread.process(), place.name, node->name());
   auto* regular = dynamic_cast<RegularFile*>(node.get());
   if (!place.node && node->is_folder()) {
     return Errno{place.ends_in_slash ? ENOENT : EPERM};
@@ -112,13 +114,14 @@ SyscallResult sys_renameat2(Thread& thread, int old_folder, UserString old_path,
   const Node* const old_mount = from.folder->mount_point();
   const Place to = TRY(locate(thread, folder, path, LastLink::kKeep));
   if (to.folder->mount_point() != old_mount) {
-    return Errno{EXDEV};  // `mv` then copies, and so writes by the new name.
+    return Errno{EXDEV};
   }
+  TRY(move_name(thread.process(), from, to, flags));  // If that fails, `mv` copies, and so writes by the new name.
   note_new_name(thread.process(), from.name, to.name);
   if (flags == RENAME_EXCHANGE) {
     note_new_name(thread.process(), to.name, from.name);
   }
-  return move_name(thread.process(), from, to, flags);
+  return 0;
 }
 
 SyscallResult sys_renameat(Thread& thread, int old_folder, UserString old_path, int folder, UserString path) {
