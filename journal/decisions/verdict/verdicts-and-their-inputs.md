@@ -23,3 +23,14 @@ A study asks the same after its runs, before it gives status 0. We first asked b
 All old verdicts are taken back before the first new one is made, so a crash cannot leave a mixture.
 
 A change during one command is seen by the times of the files below the scenario's folder, and all runs are then judged once more. A change elsewhere during that command is seen only by the next `resume`.
+
+## Two answers from one checker
+A second judging once turned a right failure into a pass, with no change to the checker.
+
+| Option | Outcome |
+| --- | --- |
+| A failure always stays | Not built. A mended checker could never pass its study. |
+| Judge failed runs again one at a time | Not built. A checker with a bug fails all of a thousand runs, and those would take hours. |
+| A failure may become a pass only if a watched file is newer than the verdict | Built. The summary keeps the earlier answer as `earlier_way`, so neither a crash nor a third judging forgets it. |
+
+A timeout is no answer, and may be followed by a pass. A checker's own scratch file in a watched folder looks like a change, so the manual says that commands run side by side.
