@@ -9,6 +9,6 @@
 **Fix.** Blocks past the end of a piece or a final file are rebuilt like unreadable ones. A host lists such a file with its parity's length, if it can indeed rebuild that end.
 Logs are left out, since they are cut on purpose, and what they lose must not come back.
 
-**Tests.** The two `..._has_lost_its_end_is_mended` in `test_last_copies_of_files.py`.
+**Tests.** The two tests of a copy that `has_lost_its_end` in `test_last_copies_of_files.py`.
 
 **Cost.** A listing reads the last stripe of each final file's parity.

@@ -42,6 +42,11 @@ bool has_epochs(const fs::path& folder) {
   return folder.filename() == kCheckpointsFolder || folder.filename() == kFilesFolder;
 }
 
+// A log may go on, but readers look for the table of a piece or a final file at its end.
+bool is_overgrown(const StoredFile& file, const FileStamp& stamp) {
+  return stamp.size > file.length && (is_piece(file.name) || is_final_file(file.name));
+}
+
 // Folders may be pruned meanwhile.
 void add_files(Inventory& files, const fs::path& folder, const fs::path& inner) {
   for (const fs::path& entry : list_folder(folder / inner)) {
@@ -93,7 +98,7 @@ StreamHash FileStore::recall(const std::string& name, uint64_t length) {
 
 bool FileStore::remember_if_sound(const StoredFile& file, const StreamHash& checksum) {
   const auto stamp = stamp_of(folder_ / file.name);
-  if (!stamp || checksum.length() != file.length || checksum.value() != file.checksum) {
+  if (!stamp || checksum.length() != file.length || checksum.value() != file.checksum || is_overgrown(file, *stamp)) {
     return false;
   }
   const std::scoped_lock lock(mutex_);
@@ -370,7 +375,8 @@ bool FileStore::reread(const StoredFile& file, const std::stop_token& stop) {
                                      checksum.add(chunk);
                                    });
     }
-    return !is_stopped && checksum.value() == file.checksum;
+    return !is_stopped && checksum.value() == file.checksum &&
+           !is_overgrown(file, stamp_of(path).value_or(FileStamp{}));
   };
   // The parity of a growing log is its writer's.
   const bool is_right = gets_parity(file.name) && !is_growing(file.name)

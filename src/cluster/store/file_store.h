@@ -32,7 +32,7 @@ class FileStore {
   explicit FileStore(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
-  // In both, a final file that has lost its end has its whole length, if its parity can give that back.
+  // In both, a final file that has lost its end or has grown has its true length, if its parity can give that back.
   [[nodiscard]] Inventory inventory() const;
   [[nodiscard]] Inventory final_files() const;
 

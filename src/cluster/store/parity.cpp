@@ -159,6 +159,18 @@ bool rebuild(MutableByteView block, const ParityStripe& stripe, const fs::path& 
   return true;
 }
 
+// Whether the file that was written ended with this stripe. A full one may be the last only of parity that was cut.
+bool ends_with(const fs::path& file, const ParityStripe& stripe, uint64_t start) {
+  if (stripe.length == 0 || stripe.length == kStripeBytes) {
+    return false;
+  }
+  const uint64_t at = (stripe.length - 1) / kBlockBytes * kBlockBytes;
+  Bytes block(stripe.size_of_block(at));
+  // A damaged length could name the end of any block, but only the true last one is kept in the stripe too.
+  return read_into(block, file, start + at) && stripe.has_block(at, block) &&
+         std::ranges::equal(block, ByteView(stripe.last_block).first(block.size()));
+}
+
 // Of whole blocks in one stripe, up to `end` of the file. It is short if one can be neither read nor mended.
 Bytes read_blocks(const fs::path& file, const fs::path& parity, uint64_t from, uint64_t until, uint64_t end) {
   const uint64_t start = from - from % kStripeBytes;
@@ -305,9 +317,15 @@ uint64_t mendable_length(const fs::path& run_folder, const std::string& name, ui
   const fs::path parity = run_folder / parity_name(name);
   std::error_code has_none;
   const uint64_t last = (fs::file_size(parity, has_none) - 1) / sizeof(ParityStripe);
-  const uint64_t length = has_none ? 0 : last * kStripeBytes + load_stripe(parity, last)->length;
+  if (has_none) {
+    return size;
+  }
+  const auto stripe = load_stripe(parity, last);
+  const uint64_t length = last * kStripeBytes + stripe->length;
   // The parity itself may be what is damaged.
-  return length > size && read_mended(run_folder, name, size, length - size, [](ByteView) {}) ? length : size;
+  const bool is_its_length = length < size ? ends_with(run_folder / name, *stripe, last * kStripeBytes)
+                                           : read_mended(run_folder, name, size, length - size, [](ByteView) {});
+  return is_its_length ? length : size;
 }
 
 bool read_mended(const fs::path& run_folder, const std::string& name, uint64_t offset, uint64_t length,

@@ -61,7 +61,8 @@ void sync_parity(const std::filesystem::path& run_folder, const std::vector<std:
 // The same for all that the logs and the scenario's files have.
 void sync_parity_of_records(const std::filesystem::path& run_folder);
 
-// Of a file that has `size` bytes on disk. It is more if the file has lost an end that its parity can give back.
+// Of a file that has `size` bytes on disk. It is more if the file has lost an end that its parity can give back, and
+// less if its parity shows that bytes have been added.
 uint64_t mendable_length(const std::filesystem::path& run_folder, const std::string& name, uint64_t size);
 
 // Like read_copy, but blocks that are damaged or cannot be read are mended on the way, where the parity allows. So is

@@ -147,8 +147,8 @@ def cut_ends(files, lost):
         os.truncate(file, max(file.stat().st_size - lost, 0))
 
 
-@pytest.mark.parametrize("lost", [100, 60 << 10])
-def test_a_last_copy_that_has_lost_its_end_is_mended(simclock, make_rig, lost):
+@pytest.mark.parametrize("lost", [100, 60 << 10, -100])
+def test_a_last_copy_that_has_lost_its_end_or_has_grown_is_mended(simclock, make_rig, lost):
     rig = make_rig(2)
     run = rig.start(SCENARIO, host_timeout="60s").wait()
     whole = {file.name: file.read_bytes() for file in final_files(rig, 1)}

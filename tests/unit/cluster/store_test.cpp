@@ -6,6 +6,7 @@
 #include "cluster/store/live_log.h"
 #include "cluster/store/log_format.h"
 #include "cluster/store/logged_ledger.h"
+#include "cluster/store/parity.h"
 #include "cluster/store/setup.h"
 #include "cluster/store/vote_file.h"
 #include "records/segment.h"
@@ -50,6 +51,35 @@ TEST_F(FileStoreTest, NoticesThatACheckedFileHasChangedAndFetchesItWhole) {
   EXPECT_FALSE(store.holds(stored("records/a", "one")));
   EXPECT_TRUE(store.fetch(stored("records/a", "one two"), source_of("one two")));
   EXPECT_EQ(folder.read("records/a"), "one two");
+}
+
+TEST_F(FileStoreTest, APieceThatHasGrownIsNoCopy) {
+  const StoredFile piece = stored(CheckpointId{{1, 1}, at_ns(1)}.folder() + "/piece", "one");
+  EXPECT_TRUE(store.fetch(piece, source_of("one")));
+  store.sync({piece.name});
+  folder.write(piece.name, "one more");
+  EXPECT_FALSE(store.holds(piece));
+  EXPECT_THROW(store.reread(piece, {}), std::runtime_error);
+  EXPECT_TRUE(store.fetch(piece, source_of("one")));
+  EXPECT_EQ(folder.read(piece.name), "one");
+}
+
+TEST_F(FileStoreTest, DamagedParityDoesNotShortenAFinalFile) {
+  const std::string name = "files/epoch/pack";
+  const std::string contents = std::string((1 << 20) + 3 * 4096, 'x') + "end";
+  EXPECT_TRUE(store.fetch(stored(name, contents), source_of(contents)));
+  const std::string parity = folder.read(parity_name(name));
+  const size_t second = parity.find(as_text(bytes_of(uint32_t{3 * 4096 + 3})));
+  ASSERT_NE(second, std::string::npos);
+  for (const uint32_t length : {0U, 100U, 4096U, 3U * 4096, 3U * 4096 + 1}) {
+    folder.write(parity_name(name), std::string(parity).replace(second, sizeof length, as_text(bytes_of(length))));
+    EXPECT_EQ(store.final_files().at(name), contents.size()) << length;
+  }
+  folder.write(parity_name(name), parity.substr(0, second));
+  EXPECT_EQ(store.final_files().at(name), contents.size());
+  folder.write(parity_name(name), parity);
+  folder.write(name, contents + "more");
+  EXPECT_EQ(store.final_files().at(name), contents.size());
 }
 
 TEST_F(FileStoreTest, ADamagedSourceSpoilsNothing) {
