@@ -1,6 +1,7 @@
 #include "cli/state_options.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <utility>
@@ -22,6 +23,21 @@ namespace fs = std::filesystem;
 
 bool are_apart(const fs::path& state, const fs::path& results) {
   return !results.empty() && fs::weakly_canonical(without_dots(state)) != fs::weakly_canonical(without_dots(results));
+}
+
+// The folder is made only once the run has stopped, so that a run which fails leaves none.
+void require_place_for_state(const fs::path& state) try {
+  if (fs::exists(state) && !(fs::is_directory(state) && fs::is_empty(state))) {
+    throw InputError(fmt::format("{} is there already; choose another --save", state.string()));
+  }
+  cluster::require_room_below(state);
+  fs::path nearest = fs::absolute(state);
+  while (!fs::exists(fs::symlink_status(nearest))) {
+    nearest = nearest.parent_path();
+  }
+  check_call(access((nearest / "").c_str(), W_OK | X_OK), "cannot write");
+} catch (const std::system_error& error) {
+  throw InputError(fmt::format("cannot keep the state in {}: {}", state.string(), error.code().message()));
 }
 
 }  // namespace
@@ -53,9 +69,8 @@ void StateOptions::prepare(scenario::Scenario& scenario, const fs::path& results
   if (!cluster::ScenarioOutline(scenario).can_share()) {
     throw InputError("--save cannot keep a guest with `cpu: measured`");
   }
-  if (std::error_code absent;
-      are_apart(save_, results) && fs::exists(save_, absent) && !(fs::is_directory(save_) && fs::is_empty(save_))) {
-    throw InputError(fmt::format("{} is there already; choose another --save", save_.string()));
+  if (are_apart(save_, results)) {
+    require_place_for_state(save_);
   }
   scenario.may_branch = true;
   scenario.checks.clear();
@@ -73,17 +88,23 @@ void deliver_state(cluster::Summary summary, const fs::path& results) {
   if (summary.holds_state && !summary.state_folder.empty()) {
     cluster::ResultsFolder folder(results);
     folder.lock_again();
+    const std::string wanted = std::exchange(summary.state_folder, {});
     // A summary that came from someone else may name any folder of the user's.
     if (summary.state_asked_in != cluster::identify_folder(folder.path())) {
-      const std::string wanted = std::exchange(summary.state_folder, {});
       folder.write(summary);
       throw std::runtime_error(records::harmless(
           fmt::format("the state is only in {0}, since that is a copy of the folder whose --save named {1}; "
                       "`simclock run SCENARIO --from {0}` goes on from it",
                       results.string(), wanted)));
     }
-    refuse_links(summary.state_folder);
-    cluster::link_warm_up(results, std::exchange(summary.state_folder, {}));
+    try {
+      refuse_links(wanted);
+      cluster::link_warm_up(results, wanted);
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(
+          fmt::format("the state is only in {0}: {1}\n`simclock resume {0}` tries again to put it in {2}",
+                      results.string(), error.what(), wanted));
+    }
     folder.write(summary);
   }
 }

@@ -169,10 +169,39 @@ TALK = "n=0; while sleep 0.01; do for i in {1..300}; do :; done; echo $((++n)); 
 TALKERS = {"duration": "1000h", "guests": {"g": {"count": 3, "run": ["bash", "-c", TALK]}}}
 
 
-def free_on(rig, machine, run):
+def start_free_on(rig, machine, run):
     folder = rig.tool.fresh_path(machine)
     named = [*rig._inside(DESKS[1]), "unshare", "--uts", "sh", "-c", f'hostname {machine} && exec "$@"', "sh"]
-    return Run(rig.tool, folder, ["free", folder, "--cluster", rig.file, "--run", run], named).wait()
+    return Run(rig.tool, folder, ["free", folder, "--cluster", rig.file, "--run", run], named)
+
+
+def free_on(rig, machine, run):
+    return start_free_on(rig, machine, run).wait()
+
+
+def free_while_held(rig, machine, run, gate):
+    """`free` waits for a new checkpoint, so the clock is let on in small steps."""
+    freeing = start_free_on(rig, machine, run.summary["run"])
+    while freeing.status is None:
+        gate.move_to(gate.nanoseconds + 10**8)
+        until(run, lambda line: line["checkpoint_ns"] >= gate.nanoseconds)
+    return freeing.wait()
+
+
+def test_a_run_from_a_saved_state_does_not_count_the_archives_of_the_run_that_saved_it(simclock, make_rig):
+    rig = make_rig(3)
+    scenario = {"duration": "200s", "guests": {"a": {"count": 2, "run": "sh -c 'date; sleep 199; date'"}}}
+    with simclock.held_at(1) as gate:
+        saving = run_to(rig.start(scenario, until="100s", save="state", checkpoint_every="100ms"), gate, 1)
+        archive = free_while_held(rig, "one", saving, gate).dir
+    saving.wait()
+    shutil.rmtree(archive)
+    with simclock.held_at(101) as gate:
+        later = run_to(rig.start(scenario, checkpoint_every="100ms", **{"from": "state"}), gate, 101)
+        assert "still keep all records" in free_while_held(rig, "two", later, gate).said
+    assert "goes on from the saved state" in later.wait().said
+    collected = rig.collect(simclock.fresh_path("new"), run=later.summary["run"]).wait()
+    assert collected.digest == simclock.run(scenario).digest
 
 
 def test_the_hosts_give_up_the_records_that_two_machines_keep(simclock, make_rig):

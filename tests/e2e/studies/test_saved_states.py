@@ -94,6 +94,34 @@ def test_a_state_moves_between_hosts_and_its_run_survives_a_crash(simclock):
     assert GOES_ON in simclock.check_crash_changes_nothing(scenario, alone, after=0.9, **{"from": "state"}).said
 
 
+WRITER = {"duration": "2s", "guests": {"g": shell("head -c 1M /dev/urandom >data; sleep 1.5; md5sum data")}}
+
+
+def test_a_state_is_found_by_the_run_s_cluster_file_once_its_own_has_moved(simclock):
+    cluster = start_cluster(simclock, simclock.folder, 2)
+    simclock.run(WRITER, until="1s", save="state", cluster=cluster)
+    moved = (simclock.folder / cluster).rename(simclock.folder / "moved.yaml")
+    check_goes_on(simclock, WRITER, cluster=moved)
+
+
+def test_a_run_on_one_host_calls_nothing_saved_that_its_state_did(simclock):
+    assert simclock.run(WRITER, until="1s", save="state", hosts=2).summary["saved_until_ns"] > 0
+    run = simclock.run(WRITER, **{"from": "state"})
+    assert GOES_ON in run.said
+    assert {line["saved_until_ns"] for line in [run.summary, *run.progress]} == {0}
+    run.verify()
+
+
+def test_pieces_with_bytes_past_their_end_are_fetched_again(simclock):
+    simclock.run(WRITER, until="1s", save="state", hosts=2)
+    pieces = [*simclock.folder.glob("state/agents/host0/runs/*/checkpoints/*/*-*")]
+    for piece in pieces:
+        piece.write_bytes(piece.read_bytes() + bytes(100))
+    run = simclock.run(WRITER, hosts=2, set="guests.g.keep=all", **{"from": "state"})
+    assert pieces and GOES_ON in run.said and run.summary["recoveries"] == []
+    assert run.everything_guests_left() == simclock.run(WRITER).everything_guests_left()
+
+
 def test_cued_events_may_change_after_their_cue_has_fallen(simclock):
     def scenario(*delays):
         return scenario_with(
@@ -114,6 +142,7 @@ def test_cued_events_may_change_after_their_cue_has_fallen(simclock):
         ({"until": "1s"}, "--save"),
         ({"until": "9s", "save": "other"}, "less than the scenario's duration"),
         ({"until": "1s", "save": "state"}, "is there already"),
+        ({"until": "1s", "save": "state/summary.json/other"}, "Not a directory"),
         ({"until": "1s", "save": "other", "seeds": "1..2"}, "one run"),
         ({"until": "1s", "save": "other", "set": "guests.g.cpu=measured"}, "measured"),
     ],
@@ -161,6 +190,15 @@ def test_a_resumed_save_makes_its_folder(simclock):
     simclock("resume", run.dir)
     later = simclock.run({"duration": "9s", "guests": {"c": shell("sleep 4")}}, **{"from": "state"})
     assert "time 0" not in later.said and "state_folder" not in run.summary
+
+
+def test_a_state_that_cannot_be_put_in_its_folder_is_kept_until_it_can(simclock, tmp_path):
+    run = interrupted_save(simclock, "3s")
+    (tmp_path / "state").write_text("in the way")
+    assert f"the state is only in {run.dir}" in simclock("resume", run.dir, status=1).stderr
+    (tmp_path / "state").unlink()
+    simclock("resume", run.dir)
+    check_goes_on(simclock, {"duration": "9s", "guests": {"c": shell("sleep 4")}})
 
 
 def test_only_the_folder_that_was_given_with_save_puts_a_state_anywhere(simclock, tmp_path):

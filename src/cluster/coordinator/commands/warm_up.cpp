@@ -144,8 +144,8 @@ bool reaches(const AddressBook& hosts, HostId host, const HostAddress& other) tr
 
 class SavedState {
  public:
-  explicit SavedState(const fs::path& folder) : folder_(folder) {
-    const std::optional<Summary> summary = ResultsFolder(folder).summary();
+  explicit SavedState(const Invocation& invocation) : folder_(invocation.warm_up) {
+    const std::optional<Summary> summary = ResultsFolder(folder_).summary();
     insist(summary && !summary->ended, "it holds no saved state");
     summary_ = summary.value_or(Summary{});
     std::map<HostId, Vote> votes;
@@ -155,7 +155,7 @@ class SavedState {
         setup_ = setup_ ? std::move(setup_) : decode_setup(read_if_there(folder_of(host) / kSetupFile));
       }
     } else {
-      contacts_ = site_.emplace(summary_.cluster_file, folder, 0, summary_.run).survey_run();
+      contacts_ = site_.emplace(find_cluster_file(invocation.cluster_file), folder_, 0, summary_.run).survey_run();
       votes = votes_of(contacts_);
       setup_ = site_->fetch_setup(contacts_);
     }
@@ -176,13 +176,26 @@ class SavedState {
     if (hosts.is_local) {
       give_to_local_hosts(std::exchange(start.loans, {}), results, hosts);
     }
-    start.history.ledger.electorates.clear();
-    start.history.ledger.recoveries.clear();
+    Ledger& ledger = start.history.ledger;
+    ledger.electorates.clear();
+    ledger.recoveries.clear();
+    // They are folders of the other run, which nobody has promised to keep for this one.
+    ledger.shelf.archives.clear();
+    if (setup.hosts == 1) {
+      ledger.saved_until = ledger.committed.saved_until = ledger.announceable_until = kStart;
+    }
     return start;
   }
 
  private:
   [[nodiscard]] fs::path folder_of(HostId host) const { return host_folder(folder_, host, summary_.run); }
+
+  // The state's own may have been moved, along with the state or not.
+  [[nodiscard]] fs::path find_cluster_file(const fs::path& of_new_run) const {
+    const fs::path own = cluster_file_for({.results = folder_}, summary_);
+    std::error_code gone;
+    return of_new_run.empty() || fs::exists(own, gone) ? own : of_new_run;
+  }
 
   // From the first copy that is whole.
   Fingerprints answers_in(const StoredFile& log, const std::string& home) {
@@ -351,7 +364,7 @@ std::optional<WarmStart> adopt_warm_up(const Invocation& invocation, const fs::p
   if (invocation.warm_up.empty()) {
     return std::nullopt;
   }
-  WarmStart start = SavedState(invocation.warm_up).lend(results, hosts, setup);
+  WarmStart start = SavedState(invocation).lend(results, hosts, setup);
   invocation.observer.on_news(fmt::format("this run goes on from {}, at {}",
                                           invocation.insists_on_warm_up ? "the saved state" : "the study's warm-up",
                                           scenario::format_duration(start.history.ledger.checkpoint.at - kStart)));
@@ -375,8 +388,7 @@ void link_warm_up(const fs::path& state, const fs::path& folder) {
   Summary summary = ResultsFolder(state).summary().value();
   summary.state_folder.clear();
   if (const auto other = copy.summary(); other && other->run != summary.run) {
-    throw std::runtime_error(
-        fmt::format("{} now holds another run, so the state is only in {}", folder.string(), state.string()));
+    throw std::runtime_error(fmt::format("{} now holds another run", folder.string()));
   }
   for (HostId host = 0; summary.cluster_file.empty() && host < summary.hosts; ++host) {
     const fs::path from = host_folder(state, host, summary.run);
