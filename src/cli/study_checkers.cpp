@@ -126,7 +126,7 @@ void StudyCheckers::take_verdicts_back(const fs::path& results, Time last_change
   folder.lock_again();
   struct stat judged {};
   const bool is_same_checker = stat((results / "summary.json").c_str(), &judged) != 0 ||
-                               last_change <= Time{judged.st_mtim.tv_sec, judged.st_mtim.tv_nsec};
+                               last_change < Time{judged.st_mtim.tv_sec, judged.st_mtim.tv_nsec};
   Summary summary = folder.summary().value();
   for (auto& [name, check] : summary.checks) {
     if (std::optional<verdict::Checker> command = check.pending ? check.pending : check.made_by) {

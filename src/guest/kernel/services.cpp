@@ -760,6 +760,9 @@ void Services::foresee() {
 
 void Services::add_to(guest::Report& report) const {
   report.has_finished = !has_one_died_;
+  if (const uint16_t port = init_.spec().readiness.port; port != 0 && is_unready_) {
+    report.warnings.push_back(fmt::format("it never got ready, since nothing listened on port {}", port));
+  }
   for (size_t process = 0; process < services_.size(); ++process) {
     const Service& service = services_[process];
     const scenario::Process& spec = spec_of(process);

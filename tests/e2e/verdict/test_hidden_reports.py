@@ -65,3 +65,10 @@ def test_a_run_from_a_state_that_adds_a_done_line_knows_what_a_kill_undid(simclo
 def test_a_commands_pipeline_ends_with_its_reader(simclock):
     check = {"command": ["sh", "-c", "while :; do echo 2>&-; done | head -1"], "timeout": "20s"}
     assert finding(simclock, checked({"c": shell("true")}, check=check)).startswith("passed")
+
+
+@pytest.mark.parametrize("command, warnings", [("sleep 99", 1), ("busybox nc -l -p 7000", 0)])
+def test_a_server_that_never_listens_is_warned_of(simclock, command, warnings):
+    server = {"run": command, "expect": "running", "ready": {"listens": 7000}}
+    run = simclock.run({"duration": "1s", "guests": {"db": server}})
+    assert ["nothing listened on port 7000" in each for each in run.warnings] == [True] * warnings

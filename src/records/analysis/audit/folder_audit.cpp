@@ -136,7 +136,7 @@ void compare_events(const SavedRun& run, Findings& findings) {
     return;
   }
   nlohmann::json recorded = event_account(run);
-  // 0.16.0 wrote the same records as today, so only the summary's build tells them apart, and that names no release.
+  // Nothing in the records tells whether 0.16.0 wrote them.
   if (claimed["missed_events"] != recorded["missed_events"] ||
       claimed["events_after_end"] != recorded["events_after_end"]) {
     recorded = event_account(run, MissRule::kEarlier);
