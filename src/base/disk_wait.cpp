@@ -4,6 +4,8 @@
 
 #include <mutex>
 
+#include "base/progress.h"
+
 namespace simclock {
 namespace {
 
@@ -27,8 +29,11 @@ DiskWait::DiskWait(const std::filesystem::path& file) {
 }
 
 DiskWait::~DiskWait() {
-  const std::scoped_lock lock(waits().mutex);
-  waits().entries.erase(entry_);
+  {
+    const std::scoped_lock lock(waits().mutex);
+    waits().entries.erase(entry_);
+  }
+  note_progress();
 }
 
 std::vector<DiskWait::Entry> DiskWait::all() {

@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <atomic>
+#include <system_error>
 #include <thread>
 #include <vector>
+
+#include "base/progress.h"
 
 namespace simclock {
 
@@ -25,8 +28,15 @@ void in_parallel(size_t count, size_t threads, const std::function<void(size_t i
     }
   };
   std::vector<std::jthread> others;
-  for (size_t thread = 1; thread < std::min(count, threads); ++thread) {
-    others.emplace_back(take_items, thread);
+  try {
+    for (size_t thread = 1; thread < std::min(count, threads); ++thread) {
+      others.emplace_back([&, thread, on_step = ProgressWatch::current()] {
+        const ProgressWatch watch(on_step);
+        take_items(thread);
+      });
+    }
+  } catch (const std::system_error&) {
+    // No more threads are to be had, so those that there are do it all.
   }
   take_items(0);
   others.clear();

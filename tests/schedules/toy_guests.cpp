@@ -10,7 +10,6 @@
 namespace simclock::schedules {
 namespace {
 
-constexpr size_t kLargeFileBytes = 300'000;
 constexpr Duration kSentAfter = 50ms;
 constexpr Duration kFlight = 60ms;
 // An empty UDP datagram.
@@ -43,7 +42,7 @@ scenario::Scenario ToyGuests::scenario() const {
     guest.processes.clear();
   }
   if (has_large_file) {
-    Bytes bytes(kLargeFileBytes);
+    Bytes bytes(large_file_bytes);
     world().random.fill(bytes);
     disk.put("/large", std::string(as_text(bytes)));
     scenario.bundle.push_back({"/large", "large"});

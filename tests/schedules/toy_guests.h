@@ -50,7 +50,8 @@ struct ToyGuests {
   Duration time_for_interval = 60ms;  // At most.
   Instant gate = kNever;              // No worker passes it.
   bool has_large_file = false;        // Which is sent apart from the setup.
-  bool have_files = false;            // See ToyFiles.
+  size_t large_file_bytes = 300'000;
+  bool have_files = false;  // See ToyFiles.
   uint64_t pack_bytes = 100;
   uint64_t image_bytes = 0;  // That each guest is said to have. Large ones are copied ahead of a move.
   double chance_that_a_replay_differs = 0.05;

@@ -52,14 +52,13 @@ std::string receive_setup(Channel& channel, uint64_t length) {
 template <class Work>
 auto while_reassuring(Channel& channel, Duration patience, const fs::path& folder, Work work) {
   StallWatch watch(folder);
-  Reassurer reassurer(channel, patience, [&] { return !watch.look_at_disk_waits(WallClock::now()); });
-  return work(reassurer);
+  const Reassurer reassurer(channel, patience, [&] { return !watch.look_at_disk_waits(WallClock::now()); });
+  return work();
 }
 
 void serve_copy_check(Channel& channel, const CopyCheck& request, const fs::path& folder, Duration patience) {
-  const SoundCopies sound = while_reassuring(channel, patience, folder, [&](Reassurer& reassurer) {
-    return check_copies(request, folder, [&] { reassurer.note_progress(); });
-  });
+  const SoundCopies sound =
+      while_reassuring(channel, patience, folder, [&] { return check_copies(request, folder, note_progress); });
   say(channel, sound, {kTimeToJoin});
 }
 
@@ -218,11 +217,11 @@ void Agent::serve_connection(std::unique_ptr<Channel> channel, const Greeting& g
       say(*channel, SpeedTrial{try_for_cores()}, {kTimeToJoin});
     } else if (const auto* about = std::get_if<CaretakerCall>(&greeting.purpose);
                about != nullptr && steward_ != nullptr) {
-      const auto answer = [&](Reassurer&) { return steward_->answer(greeting.run, *about); };
+      const auto answer = [&] { return steward_->answer(greeting.run, *about); };
       say(*channel, while_reassuring(*channel, greeting.patience, run_folder(data_folder_, greeting.run), answer),
           {kTimeToJoin});
     } else if (const auto* ballot = std::get_if<Ballot>(&greeting.purpose)) {
-      const auto cast = [&](Reassurer&) { return find_run(greeting.run)->cast(*ballot); };
+      const auto cast = [&] { return find_run(greeting.run)->cast(*ballot); };
       const Vote vote = while_reassuring(*channel, greeting.patience, run_folder(data_folder_, greeting.run), cast);
       tell_steward(greeting.run);
       say(*channel, vote, {kTimeToJoin});
@@ -231,7 +230,7 @@ void Agent::serve_connection(std::unique_ptr<Channel> channel, const Greeting& g
     } else if (const auto* check = std::get_if<CopyCheck>(&greeting.purpose)) {
       serve_copy_check(*channel, *check, run_folder(data_folder_, greeting.run), greeting.patience);
     } else if (const auto* errand = std::get_if<FolderCall>(&greeting.purpose)) {
-      const auto answer = [&](Reassurer&) { return answer_folder_call(greeting.run, *errand); };
+      const auto answer = [&] { return answer_folder_call(greeting.run, *errand); };
       say(*channel, while_reassuring(*channel, greeting.patience, run_folder(data_folder_, greeting.run), answer),
           {kTimeToJoin});
     }
@@ -324,7 +323,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
                               Duration patience) {
   const fs::path folder = run_folder(data_folder_, id);
   std::shared_ptr<HostedRun> run;
-  const Facts facts = while_reassuring(*channel, patience, folder, [&](Reassurer&) {
+  const Facts facts = while_reassuring(*channel, patience, folder, [&] {
     try {
       run = find_run(id);
       return gather_facts(*run, folder, inquiry);
@@ -339,6 +338,7 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
 
   // If the Join cannot get through, neither can the word that its sender has given up.
   break_when_cut_off(channel->descriptor(), kTimeToJoin);
+  channel->reassure_while_reading(patience);
   const auto join = hear<Join>(*channel, {kTimeToJoin});
   const std::string setup_file = receive_setup(*channel, join.setup_bytes);
   Session session{.host = join.host,

@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/disk_reserve.h"
 #include "base/hash.h"
 #include "base/on_exit.h"
 #include "base/parallel.h"
+#include "base/progress.h"
 #include "cluster/agent/file_answer.h"
 #include "cluster/agent/machine.h"
 #include "cluster/agent/rereading.h"
@@ -63,6 +65,14 @@ Copier::Copier(Assignment assignment, FileStore& store, const Stocktaker& stockt
 
 void Copier::post(std::function<decltype(Notice::body)(const std::stop_token&)> job) {
   lane_.post([this, job = std::move(job)](const std::stop_token& stop) {
+    const Duration tell_every = assignment_.session->address_book.host_timeout / 2;
+    std::atomic<WallTime> told_at = WallClock::now();
+    const ProgressWatch watch([&] {
+      if (const WallTime now = WallClock::now(); now > told_at.load() + tell_every) {
+        told_at = now;
+        assignment_.tell(Copying{});
+      }
+    });
     decltype(Notice::body) answer;
     try {
       answer = job(stop);

@@ -29,6 +29,8 @@ class FileAnswer {
   // Returns false if the file cannot have the request's checksum.
   bool go_on_checking();
   void pass_on(ByteView chunk, const Send& send);
+  // Returns false if the file cannot be read.
+  bool go_on_omitting_zeros(const Send& send);
   // Returns false if no other volume has the log.
   bool turn_to_next_volume();
 

@@ -67,7 +67,7 @@ void take_in_sent_files(Channel& channel, const Setup& setup, const std::filesys
   StallWatch watch(run_folder.parent_path());
   const auto is_well = [&] { return !tell_of_stall(channel, watch); };
   std::optional<Reassurer> reassurer(std::in_place, channel, callers_patience, is_well);
-  SentStore store(run_folder, [&] { reassurer->note_progress(); });
+  SentStore store(run_folder);
   // Guests read little of an image, and each block is checked as they do. The patrol finds any other damage, and the
   // host then joins again.
   if (is_new_run) {

@@ -15,6 +15,7 @@
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/hash.h"
+#include "base/parallel.h"
 #include "cluster/agent/machine.h"
 #include "cpu/features.h"
 #include "cpu/xsave_area.h"
@@ -121,23 +122,23 @@ void keep_thread_to(std::span<const int> cpus) {
   sched_setaffinity(0, sizeof allowed, &allowed);
 }
 
-std::future<Traits> measure_on(int cpu) {
-  return std::async(std::launch::async, [cpu] {
-    keep_thread_to({&cpu, 1});
-    return measure_here();
-  });
+Traits measure_on(int cpu) {
+  keep_thread_to({&cpu, 1});
+  return measure_here();
 }
 
 }  // namespace
 
 void keep_to_one_kind_of_core() {
   const std::vector<int> cpus = allowed_cpus();
-  // All at once, since a thread may have to wait for a busy core.
-  std::vector<std::shared_future<Traits>> traits(cpus.size());
-  std::ranges::transform(cpus, traits.begin(), measure_on);
+  std::vector<Traits> traits(cpus.size());
+  // All at once, since a thread may have to wait for a busy core. This thread's own cores are left as they are.
+  std::async(std::launch::async, [&] {
+    in_parallel(cpus.size(), cpus.size(), [&](size_t index, size_t) { traits[index] = measure_on(cpus[index]); });
+  }).get();
   std::vector<int> alike;
   for (size_t index = 0; index < cpus.size(); ++index) {
-    if (traits[index].get() == traits[0].get()) {
+    if (traits[index] == traits[0]) {
       alike.push_back(cpus[index]);
     }
   }
@@ -147,7 +148,7 @@ void keep_to_one_kind_of_core() {
 }
 
 Traits measure_traits() {
-  Traits traits = measure_on(allowed_cpus().at(0)).get();
+  Traits traits = std::async(std::launch::async, measure_on, allowed_cpus().at(0)).get();
   traits["its libZydis"] = sum_of_decoder();
   return traits;
 }

@@ -49,6 +49,7 @@ class EpochDriver {
   void on_held(HostId host, const Held& answer);
   void on_checkpointed(HostId host, const Checkpointed& answer);
   void on_done(HostId host, const Done& notice) { final_files_.on_done(host, notice.outcome); }
+  void on_copying(WallTime now) { copying_until_ = now + policy_.host_timeout; }
   void on_merged(HostId host, const Merged& answer) { shelver_.on_merged(host, answer, plan_); }
   void on_replayed(HostId host) { replaying_.erase(host); }
   void on_gathered(const Gathered& gathered);
@@ -196,6 +197,7 @@ class EpochDriver {
   Policy policy_;
   WallTime began_;
   WallTime advanced_at_ = began_;
+  WallTime copying_until_;  // Saving that waits for a copy which is getting on has not stalled.
   Backlog backlog_;
   std::optional<std::string> broken_rule_;
   Deployment deployment_;

@@ -39,11 +39,11 @@ void EpochDriver::review_backlog() {
 void EpochDriver::age_backlog(WallTime now, bool caught_up) {
   // The coordinator may have been stopped.
   const Duration gap = std::min<Duration>(now - std::exchange(advanced_at_, now), policy_.host_timeout);
-  backlog_.age += started_ && caught_up && replaying_.empty() ? gap : 0s;
+  backlog_.age += started_ && caught_up && replaying_.empty() && now >= copying_until_ ? gap : 0s;
 }
 
 bool EpochDriver::has_saving_stalled(Duration patience) const {
-  // A host says nothing while it copies or reads a file, however large.
+  // A host says nothing while it waits for one sync, however much that has to write.
   constexpr uint64_t kFewestBytesInASecond = 1 << 20;
   if (backlog_.age <= patience) {
     return false;

@@ -286,6 +286,7 @@ void Leader::dispatch(HostId host, const Notice& notice) {
                         [&](const Held& answer) { driver.on_held(host, answer); },
                         [&](const Checkpointed& answer) { driver.on_checkpointed(host, answer); },
                         [&](const Merged& answer) { driver.on_merged(host, answer); },
+                        [&](const Copying&) { driver.on_copying(now_); },
                         [&](const engine::Replayed&) { driver.on_replayed(host); },
                         [&](const Done& done) { driver.on_done(host, done); }, [](const auto&) {}},
              notice.body);

@@ -335,11 +335,16 @@ struct LastCalls {
   SIMCLOCK_FIELDS(guest, calls)
 };
 
+// A job of the host's Copier is taking long, and has just finished a step.
+struct Copying {
+  SIMCLOCK_NO_FIELDS
+};
+
 struct Notice {
   Epoch epoch;
   std::variant<Promised, Listed, Outbid, Accepted, Obtained, Logged, Held, Checkpointed, Done, Trouble, Heartbeat,
                Stall, Stock, LastCalls, engine::PermitWanted, engine::Replayed, Present, PartWanted, Probed,
-               HostRequest, Merged>
+               HostRequest, Merged, Copying>
       body;
   SIMCLOCK_FIELDS(epoch, body)
 };

@@ -1,6 +1,7 @@
 #include "cluster/store/parity.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -350,6 +351,29 @@ bool read_mended(const fs::path& run_folder, const std::string& name, uint64_t o
     length -= chunk.size();
   }
   return read_copy(file, offset, length, on_chunk);
+}
+
+std::optional<uint64_t> next_mendable_data(const fs::path& run_folder, const std::string& name, uint64_t from,
+                                           uint64_t end) {
+  const auto next_data = [](const fs::path& path, uint64_t offset) -> std::optional<uint64_t> {
+    const DiskWait waiting(path);
+    const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    const off_t data = file ? lseek(file.get(), static_cast<off_t>(offset), SEEK_DATA) : -1;
+    return data >= 0                           ? std::optional<uint64_t>(data)
+           : errno == ENXIO || errno == ENOENT ? std::nullopt
+                                               : std::optional(offset);
+  };
+  const fs::path file = path_inside(run_folder, name);
+  if (stamp_of(file).value_or(FileStamp{}).size < end) {
+    return std::nullopt;
+  }
+  const uint64_t data = std::min(next_data(file, from).value_or(end), end);
+  if (data == from || !may_have_parity(name)) {
+    return data;
+  }
+  // Damage may have made a hole of what was data.
+  const auto in_parity = next_data(run_folder / parity_name(name), from / kStripeBytes * sizeof(ParityStripe));
+  return in_parity ? std::clamp(*in_parity / sizeof(ParityStripe) * kStripeBytes, from, data) : data;
 }
 
 bool read_and_renew_parity(const fs::path& run_folder, const std::string& name, uint64_t length,

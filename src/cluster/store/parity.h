@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -69,6 +70,11 @@ uint64_t mendable_length(const std::filesystem::path& run_folder, const std::str
 // the lost end of a piece or a final file.
 bool read_mended(const std::filesystem::path& run_folder, const std::string& name, uint64_t offset, uint64_t length,
                  const std::function<void(ByteView)>& on_chunk);
+
+// The first offset from `from` on at which read_mended may give more than zeros, or else `end`. Nothing if the file
+// stops short of that.
+std::optional<uint64_t> next_mendable_data(const std::filesystem::path& run_folder, const std::string& name,
+                                           uint64_t from, uint64_t end);
 
 // `read` hands over a file's `length` bytes, and says whether those very bytes were right, which is also the result. If
 // they were, and the stored parity is not theirs, it is made again in a second reading, which must be right too.

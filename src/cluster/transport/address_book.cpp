@@ -5,6 +5,22 @@
 #include "cluster/transport/wire.h"
 
 namespace simclock::cluster {
+namespace {
+
+// With the zeros before it. Nothing if it is out of place.
+std::optional<uint64_t> bytes_covered_by(ByteView chunk, const ReadRequest& request, uint64_t left) {
+  if (!request.omits_zeros) {
+    return chunk.size();
+  }
+  const uint64_t end = request.offset + request.length;
+  const uint64_t offset = chunk.size() >= sizeof(uint64_t) ? load<uint64_t>(chunk.data()) : end + 1;
+  if (offset < end - left || offset > end) {
+    return std::nullopt;
+  }
+  return offset - (end - left) + chunk.size() - sizeof offset;
+}
+
+}  // namespace
 
 void AddressBook::update(std::vector<HostAddress> all) const {
   const std::scoped_lock lock(latest->mutex);
@@ -60,14 +76,15 @@ bool RemoteFiles::read(HostId host, const ReadRequest& request, const std::funct
   uint64_t left = request.bytes_in_answer();
   while (left > 0) {
     const ByteView chunk = channel->await_message(patience);
-    if (chunk.size() > left || stop.stop_requested()) {
-      throw NetworkError("the transfer was abandoned");
-    }
-    if (chunk.empty()) {
+    if (chunk.empty() && !stop.stop_requested()) {
       break;
     }
+    const std::optional<uint64_t> covered = bytes_covered_by(chunk, request, left);
+    if (!covered || *covered > left || stop.stop_requested()) {
+      throw NetworkError("the transfer was abandoned");
+    }
     on_chunk(chunk);
-    left -= chunk.size();
+    left -= *covered;
   }
   idle_.emplace_back(host, std::move(channel));
   return left == 0;

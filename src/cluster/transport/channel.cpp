@@ -8,6 +8,7 @@
 
 #include "base/compression.h"
 #include "base/error.h"
+#include "base/progress.h"
 
 namespace simclock::cluster {
 namespace {
@@ -268,7 +269,9 @@ void Channel::receive(const std::function<void(ByteView)>& on_message) {
 void Channel::send_and_wait(ByteView message, const Patience& patience) {
   send(message);
   while (!flush()) {
-    await_socket(socket_.get(), POLLOUT, patience);
+    await_socket(socket_.get(), POLLOUT | POLLIN, patience);
+    while (read_more()) {
+    }
   }
   throw_if_broken();
 }
@@ -281,12 +284,22 @@ std::optional<ByteView> Channel::take_message() {
   return message;
 }
 
+void Channel::note_reading() {
+  note_progress();
+  if (reassures_every_ && WallClock::now() >= reassured_at_ + *reassures_every_) {
+    reassured_at_ = WallClock::now();
+    reassure();
+  }
+}
+
 ByteView Channel::await_message(const Patience& patience) {
   while (true) {
     if (const auto message = take_message()) {
+      note_reading();
       return *message;
     }
     await_socket(socket_.get(), POLLIN, patience);
+    note_reading();
   }
 }
 

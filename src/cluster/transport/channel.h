@@ -47,6 +47,10 @@ class Channel final : public engine::PeerLink {
   void queue(ByteView message);
   // Sends bytes that are no message. They renew the patience of a peer that is waiting for one.
   void reassure();
+  // From now on, await_message reassures a peer with that patience whenever it gets on. Buffers on the way may hide any
+  // amount of work from a peer that sends much.
+  void reassure_while_reading(Duration patience) { reassures_every_ = time_between_reassurances(patience); }
+  // What the peer sends meanwhile renews the patience, and is kept for the next reader.
   void send_and_wait(ByteView message, const Patience& patience);
   // Takes no more from the socket than this message, so that a later reader may wait on the descriptor.
   // The view is good until the next call.
@@ -67,6 +71,7 @@ class Channel final : public engine::PeerLink {
   // Returns the poll event that a TLS call is waiting for; 0 if it failed for good, with the cause in broken_.
   short blocked_on(int result);
   bool read_more();
+  void note_reading();
   std::optional<ByteView> next_message();
   ByteView expand(ByteView compressed);
 
@@ -78,6 +83,8 @@ class Channel final : public engine::PeerLink {
   std::string decompressed_;
   Bytes unsent_;
   size_t unsent_from_ = 0;
+  std::optional<Duration> reassures_every_;
+  WallTime reassured_at_;
   uint64_t records_with_key_ = 0;
   uint64_t keys_renewed_ = 0;
   Bytes received_;

@@ -228,6 +228,9 @@ struct ReadRequest {
   std::optional<uint64_t> checksum;
   // In order, and among those bytes. The caller believes that it has them, so their SHA-256 ends the answer instead.
   std::vector<Stretch> skipped;
+  // For a file of the scenario, which may have terabytes of holes. Each chunk then begins with its offset, and zeros
+  // are left out. If the file ends in zeros, the last chunk has only the offset of the end.
+  bool omits_zeros = false;
 
   [[nodiscard]] uint64_t bytes_in_answer() const {
     uint64_t bytes = length + (skipped.empty() ? 0 : sizeof(Digest));
@@ -236,7 +239,7 @@ struct ReadRequest {
     }
     return bytes;
   }
-  SIMCLOCK_FIELDS(name, offset, length, checksum, skipped)
+  SIMCLOCK_FIELDS(name, offset, length, checksum, skipped, omits_zeros)
 };
 
 }  // namespace simclock::cluster

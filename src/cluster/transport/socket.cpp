@@ -1,16 +1,19 @@
 #include "cluster/transport/socket.h"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <climits>
 #include <memory>
+#include <utility>
 
 #include "base/error.h"
 #include "scenario/units.h"
@@ -47,7 +50,55 @@ int try_connect(const FileDescriptor& socket, const addrinfo& address, const Pat
   return error;
 }
 
+int unacknowledged_bytes(int socket) {
+  int bytes = 0;
+  ioctl(socket, SIOCOUTQ, &bytes);
+  return bytes;
+}
+
+bool is_ready_within(pollfd wanted, Duration span) {
+  return TEMP_FAILURE_RETRY(poll(&wanted, 1, whole_milliseconds(span))) > 0;
+}
+
+tcp_info info_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
+bool is_ready_before_silence(pollfd wanted, const Patience& patience) {
+  const Duration look_every = time_between_reassurances(patience.silence);
+  Duration left = patience.silence;
+  WallTime looked_at = WallClock::now();
+  for (int queued = unacknowledged_bytes(wanted.fd); queued > 0 && left > look_every;) {
+    const bool is_ready = is_ready_within(wanted, look_every);
+    const int before = std::exchange(queued, unacknowledged_bytes(wanted.fd));
+    const WallTime last_look = std::exchange(looked_at, WallClock::now());
+    if (queued < before && patience.line != nullptr) {
+      patience.line->moved_at = looked_at;
+    }
+    if (is_ready) {
+      return true;
+    }
+    if (queued < before) {
+      left = patience.silence;
+    } else if (patience.line != nullptr && patience.line->moved_at.load() > last_look) {
+      // It may not even be tried again before that timer has run out.
+      left = patience.silence + std::chrono::microseconds(info_of(wanted.fd).tcpi_rto);
+    } else {
+      left -= look_every;
+    }
+  }
+  return is_ready_within(wanted, left);
+}
+
 }  // namespace
+
+Duration time_between_reassurances(Duration patience) {
+  constexpr int kReassurancesInAPatience = 10;
+  return std::clamp<Duration>(patience / kReassurancesInAPatience, 1ms, 100ms);
+}
 
 FileDescriptor listen_on(const HostAddress& address) {
   try {
@@ -97,12 +148,7 @@ FileDescriptor connect_to(const HostAddress& address, const Patience& patience) 
 
 void gather_writes(int socket, bool on) { set_option(socket, IPPROTO_TCP, TCP_CORK, on ? 1 : 0); }
 
-Duration least_round_trip(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::chrono::microseconds(info.tcpi_min_rtt);
-}
+Duration least_round_trip(int socket) { return std::chrono::microseconds(info_of(socket).tcpi_min_rtt); }
 
 void break_when_undelivered(int socket, Duration limit) {
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, whole_milliseconds(limit));
@@ -119,12 +165,11 @@ void stop_probing_for_cuts(int socket) { set_option(socket, SOL_SOCKET, SO_KEEPA
 
 void await_socket(int socket, short events, const Patience& patience) {
   const std::stop_callback wake(patience.stop, [socket] { shutdown(socket, SHUT_RDWR); });
-  pollfd wanted{.fd = socket, .events = events};
-  const auto ready = TEMP_FAILURE_RETRY(poll(&wanted, 1, whole_milliseconds(patience.silence)));
+  const bool is_ready = is_ready_before_silence({.fd = socket, .events = events}, patience);
   if (patience.stop.stop_requested()) {
     throw NetworkError("no longer wanted");
   }
-  if (ready <= 0) {
+  if (!is_ready) {
     throw NetworkError("no answer in " + scenario::format_duration(patience.silence));
   }
 }

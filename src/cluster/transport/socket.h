@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <stdexcept>
 #include <stop_token>
 
@@ -17,11 +18,20 @@ class NetworkError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Of connections that send much at once. On a slow line they crowd each other out for many seconds, so one whose bytes
+// are stuck is not silent while another's are moving.
+struct SharedLine {
+  std::atomic<WallTime> moved_at;
+};
+
 // When a blocking call gives up: after this much silence, or when asked to stop.
 struct Patience {
   Duration silence = kForever;
   std::stop_token stop;
+  SharedLine* line = nullptr;
 };
+
+Duration time_between_reassurances(Duration patience);
 
 // Throws InputError if the address cannot be used.
 FileDescriptor listen_on(const HostAddress& address);
@@ -44,7 +54,8 @@ void break_when_cut_off(int socket, Duration limit);
 // Of that, it leaves only break_when_undelivered(), and so spares a packet each way in every idle second.
 void stop_probing_for_cuts(int socket);
 
-// Waits for poll `events`. Throws NetworkError when patience runs out.
+// Waits for poll `events`. Throws NetworkError when patience runs out. The other end is not silent while it takes what
+// was sent to it, since a slow line may keep a question on its way for any time.
 void await_socket(int socket, short events, const Patience& patience);
 
 }  // namespace simclock::cluster

@@ -17,17 +17,24 @@ BlockKeeper::BlockKeeper(const HostJob& job, size_t workers, const std::function
   if (job.restore) {
     note_restore(*job.restore);
   }
+  const auto tend_and_report = [this, &on_event] {
+    try {
+      tend();
+    } catch (const blocks::Abandoned&) {
+      // Nothing needs the blocks any more.
+    } catch (const std::exception& error) {
+      on_event(
+          Broken{Broken::Cause::kWorkerDied, "this host cannot keep its guests' files: " + std::string(error.what())});
+    }
+  };
   while (threads_.size() < std::min({std::max<size_t>(job.spare_cores, 1), workers, kMostTendingThreads})) {
-    threads_.emplace_back([this, &on_event] {
-      try {
-        tend();
-      } catch (const blocks::Abandoned&) {
-        // Nothing needs the blocks any more.
-      } catch (const std::exception& error) {
-        on_event(Broken{Broken::Cause::kWorkerDied,
-                        "this host cannot keep its guests' files: " + std::string(error.what())});
-      }
-    });
+    try {
+      threads_.emplace_back(tend_and_report);
+    } catch (const std::system_error&) {
+      // One is enough, and it would never end for a constructor that throws.
+      threads_.empty() ? throw : void();
+      break;
+    }
   }
 }
 

@@ -74,13 +74,17 @@ std::string path_for_others(int descriptor) { return fmt::format("/proc/{}/fd/{}
 
 ProgramCopier::ProgramCopier(const HostJob& job)
     : thread_([this, answers = job.known_answers, scratch = job.scratch_folder](const std::stop_token& stop) {
-        const std::vector<Program> programs = find_programs(answers, stop);
-        copies_.resize(programs.size());
-        compute_in_parallel(programs.size(), kThreads, [&](size_t index) {
-          const Program& program = programs[index];
-          const auto fill = [&](int copy) { return !stop.stop_requested() && copy_checked(program, copy); };
-          copies_[index] = FileDescriptor(guest::open_mapped_copy(scratch, program.checksum, path_for_others, fill));
-        });
+        try {
+          const std::vector<Program> programs = find_programs(answers, stop);
+          copies_.resize(programs.size());
+          compute_in_parallel(programs.size(), kThreads, [&](size_t index) {
+            const Program& program = programs[index];
+            const auto fill = [&](int copy) { return !stop.stop_requested() && copy_checked(program, copy); };
+            copies_[index] = FileDescriptor(guest::open_mapped_copy(scratch, program.checksum, path_for_others, fill));
+          });
+        } catch (const std::exception&) {
+          // A worker makes any copy that it lacks.
+        }
       }) {}
 
 }  // namespace simclock::engine

@@ -163,7 +163,11 @@ void Spool::expect_state(uint64_t bytes, const std::function<uint64_t()>& most_b
   }
   const std::scoped_lock lock(mutex_);
   most_bytes_ = most_bytes();
-  preparer_ = std::jthread([this](const std::stop_token& stop) { resize(kLargeStateBytes, stop); });
+  try {
+    preparer_ = std::jthread([this](const std::stop_token& stop) { resize(kLargeStateBytes, stop); });
+  } catch (const std::system_error&) {
+    // The first checkpoint then only takes longer.
+  }
 }
 
 void Spool::lend(WorkerCommand& order) {

@@ -37,7 +37,14 @@ WorkerProcess::WorkerProcess(const std::string& program, WorkerId worker, uint32
                       .descriptors = {nothing.get(), last_words_.get(), last_words_.get(), far_end.get(), world.get(),
                                       task_memory.get(), spool_->descriptor(), spool_->blocks().descriptor()},
                       .open_program = file.get()});
-  listener_ = std::thread([this, &on_event] { listen(on_event); });
+  try {
+    listener_ = std::thread([this, &on_event] { listen(on_event); });
+  } catch (const std::system_error&) {
+    // Unreaped, it would count against the limit on tasks for good.
+    kill();
+    waitpid(pid_, nullptr, 0);
+    throw;
+  }
 }
 
 WorkerProcess::~WorkerProcess() {
@@ -90,8 +97,13 @@ void WorkerProcess::listen(const std::function<void(EngineEvent)>& on_event) {
       event = *death;
     }
     if (auto* written = std::get_if<CheckpointWritten>(&event)) {
-      spool_->write(std::move(*written), on_event);
-      continue;
+      try {
+        spool_->write(std::move(*written), on_event);
+        continue;
+      } catch (const std::system_error& error) {
+        event = Broken{Broken::Cause::kWorkerDied,
+                       "cannot start a thread to write a checkpoint: " + error.code().message()};
+      }
     }
     over = std::holds_alternative<Finished>(event) || std::holds_alternative<Broken>(event);
     listening_ = false;

@@ -59,6 +59,14 @@ FileDescriptor FileUnpacker::Cursor::create(const Place& place) {
   return locate(place).open(O_WRONLY | O_CREAT | O_EXCL, (place.mode & ACCESSPERMS) | S_IRUSR);
 }
 
+FileDescriptor FileUnpacker::Cursor::reopen(const Place& place) {
+  if ((place.mode & S_IWUSR) != 0) {
+    return locate(place).open(O_WRONLY);
+  }
+  remove(place);
+  return create(place);
+}
+
 void FileUnpacker::Cursor::remove(const Place& place) {
   const EntryAt entry = locate(place);
   check_call(unlinkat(entry.folder, entry.name.c_str(), 0), "cannot remove " + entry.name);
@@ -116,7 +124,7 @@ void FileUnpacker::add_regular(const LeftFile& file, const Place& place) {
   if (file.id.size > kLargestUnshared || file.contents == LeftFile::Contents::kAsEarlier) {
     large_.try_emplace(file.id, Namesakes{.is_filled = is_filled}).first->second.places.push_back(place);
   } else if (!is_filled) {
-    supply_.copy({file.guest, file.number, file.id}, file_);
+    small_.emplace_back(file.id, place);
   }
 }
 
@@ -145,8 +153,7 @@ void FileUnpacker::fill(Cursor& cursor, const ContentId& id, const Namesakes& na
     const Place& first = group.front();
     const auto failure = attempt([&] {
       if (!namesakes.is_filled) {
-        cursor.remove(first);  // Its mode may not let it be opened for writing.
-        supply_.copy({first.guest, first.number, id}, cursor.create(first));
+        supply_.copy({first.guest, first.number, id}, cursor.reopen(first));
       }
     });
     if (failure) {
@@ -170,24 +177,49 @@ void FileUnpacker::fill(Cursor& cursor, const ContentId& id, const Namesakes& na
   }
 }
 
+void FileUnpacker::fill_small(Cursor& cursor, const ContentId& id, const Place& place) {
+  if (const auto failure = attempt([&] { supply_.copy({place.guest, place.number, id}, cursor.reopen(place)); })) {
+    give_up(cursor, place, *failure);
+  }
+}
+
 std::vector<FileUnpacker::Missing> FileUnpacker::finish() {
   constexpr uint64_t kBytesInABatch = 8 << 20;
-  const auto order_of = [](const Place& place) { return std::tie(place.guest, place.path); };
-  // Neighbours in a guest's tree are neighbours on the hosts, so one thread takes several in turn.
-  std::vector<const decltype(large_)::value_type*> files;
-  std::ranges::transform(large_, std::back_inserter(files), [](const auto& each) { return &each; });
-  std::ranges::sort(files, {}, [&](const auto* each) { return order_of(each->second.places.front()); });
+  struct Job {
+    const ContentId* id;
+    const Place* place;
+    const Namesakes* namesakes = nullptr;
+    FileSupply::Position position;
+  };
+  std::vector<Job> jobs;
+  for (const auto& [id, namesakes] : large_) {
+    jobs.push_back({&id, &namesakes.places.front(), &namesakes});
+  }
+  for (const auto& [id, place] : small_) {
+    jobs.push_back({&id, &place});
+  }
+  // The supply finds files quickest in the order in which they were listed.
+  std::ranges::sort(jobs, {},
+                    [](const Job& job) { return std::tie(job.place->guest, job.place->number, job.place->path); });
+  for (Job& job : jobs) {
+    if (job.namesakes == nullptr || !job.namesakes->is_filled) {
+      DeferredSignals::throw_if_pending();
+      job.position = supply_.position_of({job.place->guest, job.place->number, *job.id});
+    }
+  }
+  // One thread takes several in turn that are neighbours on the hosts.
+  std::ranges::stable_sort(jobs, {}, &Job::position);
   std::vector<size_t> ends{0};
-  for (uint64_t bytes = 0, count = 0; const auto* file : files) {
-    if (++count == files.size() || (bytes += file->first.size) >= kBytesInABatch) {
+  for (uint64_t bytes = 0, count = 0; const Job& job : jobs) {
+    if (++count == jobs.size() || (bytes += std::max(job.id->size, kLargestUnshared)) >= kBytesInABatch) {
       ends.push_back(count);
       bytes = 0;
     }
   }
   in_parallel(ends.size() - 1, kFillingThreads, [&](size_t batch, size_t) {
     Cursor cursor(root_of_);
-    for (size_t index = ends[batch]; index < ends[batch + 1]; ++index) {
-      fill(cursor, files[index]->first, files[index]->second);
+    for (const Job& job : std::span(jobs).subspan(ends[batch], ends[batch + 1] - ends[batch])) {
+      job.namesakes != nullptr ? fill(cursor, *job.id, *job.namesakes) : fill_small(cursor, *job.id, *job.place);
     }
   });
   std::ranges::sort(missing_, {}, [](const Missing& each) { return std::tie(each.guest, each.path); });

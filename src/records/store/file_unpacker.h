@@ -27,6 +27,9 @@ struct FileSupply {
   std::function<void(const WantedFile&, const FileDescriptor& into)> copy;
   // For a file with a number. Two with one id and one answer have the same blocks. It gives nothing if it cannot tell.
   std::function<std::optional<std::string>(const WantedFile&)> locate;
+  // Files are cheapest to copy in the order of these answers.
+  using Position = std::pair<uint64_t, uint64_t>;
+  std::function<Position(const WantedFile&)> position_of = [](const WantedFile&) { return Position{}; };
 };
 
 // Makes folders, regular files and symbolic links. Other kinds hold no data, and are left out.
@@ -46,7 +49,7 @@ class FileUnpacker {
   void add_contents(const LeftFile& file, uint64_t offset, ByteView bytes);
   void add(const LeftFile& file);
 
-  // Call it last. Large files are empty until then.
+  // Call it last. Large files, and all that must be fetched, are empty until then.
   std::vector<Missing> finish();
 
  private:
@@ -69,6 +72,8 @@ class FileUnpacker {
 
     EntryAt locate(const Place& place);
     FileDescriptor create(const Place& place);
+    // Of one that has been created, and is still empty.
+    FileDescriptor reopen(const Place& place);
     void remove(const Place& place);
 
    private:
@@ -80,6 +85,7 @@ class FileUnpacker {
   void give_up(Cursor& cursor, const Place& place, const std::string& why);
   [[nodiscard]] std::vector<Equals> sort_by_location(const ContentId& id, const std::vector<Place>& places) const;
   void fill(Cursor& cursor, const ContentId& id, const Namesakes& namesakes);
+  void fill_small(Cursor& cursor, const ContentId& id, const Place& place);
   void make_copies(Cursor& cursor, const ContentId& id, const Equals& places) const;
 
   RootOf root_of_;
@@ -90,7 +96,8 @@ class FileUnpacker {
   std::optional<std::string> failure_;
 
   std::map<ContentId, Namesakes> large_;
-  std::map<ContentId, std::string> why_lost_;  // Of contents in the records.
+  std::vector<std::pair<ContentId, Place>> small_;  // That must be fetched.
+  std::map<ContentId, std::string> why_lost_;       // Of contents in the records.
   std::mutex mutex_;
   std::vector<Missing> missing_;
 };

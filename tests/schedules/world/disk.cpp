@@ -100,10 +100,11 @@ int Disk::begin_reading() {
   return begin();
 }
 
-int Disk::begin_writing() {
+int Disk::begin_writing(uint64_t bytes) {
   ++writes;
   scheduler_.wake(&writes);
-  scheduler_.sleep(Duration(random_.below(Duration(50us).count())));
+  const Duration transfer = bytes_written_a_second == 0 ? 0s : Duration(1s) * bytes / bytes_written_a_second;
+  scheduler_.sleep(Duration(random_.below(Duration(50us).count())) + transfer);
   return begin();
 }
 

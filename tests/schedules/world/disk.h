@@ -54,7 +54,7 @@ class Disk {
 
   // A thread calls one of these first. They take time.
   int begin_reading();
-  int begin_writing();
+  int begin_writing(uint64_t bytes = 0);
 
   File make(mode_t mode);
   void change(const File& folder, Inode::Entries changes);
@@ -79,6 +79,7 @@ class Disk {
   uint64_t capacity = kAmpleBytes;
   Duration sync_time = 4ms;  // Usually at most.
   Duration added_sync_time{};
+  uint64_t bytes_written_a_second = 0;  // By each thread. 0 if there is no limit.
   WallTime hangs_until;
   double failure_chance = 0;   // Of each read, write and sync.
   uint32_t syncs_to_fail = 0;  // The next so many that have bytes to write.

@@ -29,7 +29,7 @@ struct OpenFile final : Descriptor {
   }
 
   [[nodiscard]] long write_at(std::string_view bytes, size_t at) const {
-    if (const int error = (flags & O_ACCMODE) == O_RDONLY ? -EBADF : disk.begin_writing()) {
+    if (const int error = (flags & O_ACCMODE) == O_RDONLY ? -EBADF : disk.begin_writing(bytes.size())) {
       return error;
     }
     at = (flags & O_APPEND) != 0 ? inode->bytes.size() : at;
@@ -269,8 +269,6 @@ SIMCLOCK_FAKE_ON_DESCRIPTOR(posix_fallocate, int number, off_t at, off_t count) 
   });
 }
 SIMCLOCK_FAKE_ON_DESCRIPTOR(fallocate) { return -EOPNOTSUPP; }
-SIMCLOCK_FAKE_ON_DESCRIPTOR(ioctl) { return -EOPNOTSUPP; }
-
 SIMCLOCK_FAKE_ON_DESCRIPTOR(flock, int number, int operation) {
   return set_lock(number, -1, (operation & LOCK_UN) == 0);
 }

@@ -1,8 +1,10 @@
 // Sockets, and the calls that any descriptor takes.
 
+#include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <utility>
@@ -75,6 +77,11 @@ SIMCLOCK_FAKE(poll, pollfd* wanted, nfds_t count, int milliseconds) {
     }
     scheduler.wait(keys, deadline);
   }
+}
+
+SIMCLOCK_FAKE_ON_DESCRIPTOR(ioctl, int number, unsigned long request, int* value) {
+  const Socket* socket = request == SIOCOUTQ ? world().find<Socket>(number) : nullptr;
+  return socket != nullptr ? (*value = static_cast<int>(socket->unacknowledged_bytes()), 0) : -EOPNOTSUPP;
 }
 
 SIMCLOCK_FAKE(eventfd) { return world().open(std::make_shared<EventCounter>()); }

@@ -23,6 +23,7 @@ struct Endpoint {
   std::string outbox;
   std::string inbox;
   bool is_sending = false;
+  size_t booked_bytes = 0;  // On a slow line.
   bool is_kept_alive = false;
   Duration patience = 15min;
   std::optional<WallTime> unanswered_since;
@@ -32,6 +33,7 @@ namespace {
 
 constexpr Duration kLeastRetry = 200ms;
 constexpr Duration kProbeEvery = 1s;
+constexpr size_t kPacketBytes = 1400;
 
 }  // namespace
 
@@ -102,8 +104,9 @@ short Socket::readiness() const {
   if (end_->error != 0 || end_->is_closed) {
     return POLLIN | POLLOUT | POLLHUP | POLLRDHUP;
   }
+  const size_t most_queued = network_.is_slow(*end_) ? network_.buffer_bytes * 2 / 3 : network_.buffer_bytes;
   return (end_->inbox.empty() ? 0 : POLLIN) | (end_->has_heard_end ? POLLIN | POLLRDHUP : 0) |
-         (end_->is_open && end_->outbox.size() < network_.buffer_bytes ? POLLOUT : 0);
+         (end_->is_open && end_->outbox.size() < most_queued ? POLLOUT : 0);
 }
 
 void Socket::shut_down() {
@@ -121,6 +124,7 @@ void Socket::shut_down() {
 }
 
 int Socket::error() const { return end_ ? end_->error : 0; }
+size_t Socket::unacknowledged_bytes() const { return end_ ? end_->outbox.size() : 0; }
 const Machine* Socket::peer() const { return end_ ? &end_->other : nullptr; }
 void Socket::give_up_after(Duration limit) { end_->patience = limit; }
 
@@ -147,10 +151,27 @@ void Network::fail(Endpoint& end, int error) {
   scheduler_.wake(end.socket);
 }
 
+bool Network::is_slow(const Endpoint& end) const {
+  return &end.machine != &end.other && (uplink_bytes.contains(&end.machine) || downlink_bytes.contains(&end.other));
+}
+
+Duration Network::book_packet(Endpoint& end) {
+  end.booked_bytes = std::min(end.outbox.size(), kPacketBytes);
+  WallTime arrival = scheduler_.now;
+  for (const bool is_uplink : {true, false}) {
+    const Machine* machine = is_uplink ? &end.machine : &end.other;
+    if (const auto& lines = is_uplink ? uplink_bytes : downlink_bytes; lines.contains(machine)) {
+      WallTime& busy_until = line_busy_until_[{machine, is_uplink}];
+      arrival = busy_until = std::max(arrival, busy_until) + Duration(1s) * end.booked_bytes / lines.at(machine);
+    }
+  }
+  return arrival - scheduler_.now;
+}
+
 void Network::send_soon(const End& end) {
   constexpr double kChanceOfALoss = 0.001;
   if (!std::exchange(end->is_sending, true)) {
-    const Duration delay(random_.below(latency.count()));
+    const Duration delay = Duration(random_.below(latency.count())) + (is_slow(*end) ? book_packet(*end) : 0s);
     scheduler_.after(delay + (random_.chance(kChanceOfALoss) ? kLeastRetry : 0s), [this, end] { transmit(end); });
   }
 }
@@ -206,15 +227,20 @@ bool Network::deliver(const End& end) {
     return is_answered;
   }
   size_t count = std::min(end->outbox.size(), buffer_bytes - std::min(buffer_bytes, peer->inbox.size()));
-  if (count > 1 && is_answered && random_.chance(0.05)) {
+  const bool is_held_back = is_slow(*end) && count > end->booked_bytes;
+  count = is_held_back ? end->booked_bytes : count;
+  if (count > 1 && is_answered && !is_slow(*end) && random_.chance(0.05)) {
     count = 1 + random_.below(count - 1);
     send_soon(end);
   }
-  if (count > 0 && end->outbox.size() == buffer_bytes) {
+  if (count > 0 && (end->outbox.size() == buffer_bytes || is_slow(*end))) {
     scheduler_.wake(end->socket);
   }
   peer->inbox.append(end->outbox, 0, count);
   end->outbox.erase(0, count);
+  if (is_held_back && is_answered) {
+    send_soon(end);
+  }
   peer->has_heard_end = end->is_closed && end->outbox.empty();
   scheduler_.wake(peer->socket);
   return is_answered;

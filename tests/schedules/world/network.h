@@ -27,6 +27,7 @@ class Socket final : public Descriptor {
   void shut_down();
 
   [[nodiscard]] int error() const;
+  [[nodiscard]] size_t unacknowledged_bytes() const;
   [[nodiscard]] const Machine* peer() const;
   void keep_alive();
   void give_up_after(Duration limit);
@@ -54,6 +55,10 @@ class Network {
 
   // Until then, what the first machine sends to the second is lost.
   std::map<std::pair<const Machine*, const Machine*>, WallTime> cut_until;
+  // What a machine's line carries in a second, over all its connections. As in Linux, a socket whose buffer is full has
+  // room again only once a third of it has drained.
+  std::map<const Machine*, uint64_t> uplink_bytes;
+  std::map<const Machine*, uint64_t> downlink_bytes;
   Duration latency = 1ms;  // Usually at most.
   size_t buffer_bytes = 256 << 10;
   uint64_t connections_made = 0;
@@ -69,6 +74,9 @@ class Network {
 
   End make_end(Machine& machine, Machine& other);
   [[nodiscard]] bool reaches(const Machine& from, const Machine& to) const;
+  [[nodiscard]] bool is_slow(const Endpoint& end) const;
+  // Queues the next packet on the slow lines of its way, and returns how long it takes.
+  Duration book_packet(Endpoint& end);
   void send_soon(const End& end);
   void transmit(const End& end);
   // Both return whether that needs no further try.
@@ -81,6 +89,7 @@ class Network {
   Random& random_;
   std::map<std::pair<const Machine*, uint16_t>, Socket*> listeners_;
   std::vector<End> ends_;
+  std::map<std::pair<const Machine*, bool>, WallTime> line_busy_until_;  // By whether it is the uplink.
 };
 
 }  // namespace simclock::schedules

@@ -25,6 +25,7 @@ constexpr uint32_t kBlocksInOneRead = 256;
 // So many are fetched in the order of the packs, and their sums then taken in the order of the file.
 constexpr uint64_t kBlocksInAPass = 1 << 18;
 constexpr size_t kMostOpenPacks = 64;
+constexpr size_t kMostRunsKept = 16;
 constexpr size_t kCatalogsAtOnce = 16;
 
 class FileFetcher {
@@ -43,6 +44,21 @@ class FileFetcher {
       }
     }
     return std::nullopt;
+  }
+
+  records::FileSupply::Position position_of(const records::WantedFile& wanted) {
+    Session session(*this);
+    for (const Listed& listed : entries_of(wanted)) {
+      if (auto runs = runs_of(session, listed); runs && !runs->empty()) {
+        const records::FileSupply::Position position{runs->front().pack, runs->front().first_slot};
+        // Else the catalog would be read again, and out of its order.
+        if (const std::scoped_lock lock(mutex_); runs->size() <= kMostRunsKept) {
+          kept_runs_[&listed] = std::move(*runs);
+        }
+        return position;
+      }
+    }
+    return {};
   }
 
   void copy(const records::WantedFile& wanted, const FileDescriptor& into) {
@@ -180,7 +196,10 @@ class FileFetcher {
     return {std::ranges::lower_bound(entries_, key, {}, key_of), std::ranges::upper_bound(entries_, key, {}, key_of)};
   }
 
-  static std::optional<std::vector<BlockRun>> runs_of(Session& session, const Listed& listed) {
+  std::optional<std::vector<BlockRun>> runs_of(Session& session, const Listed& listed) {
+    if (const std::scoped_lock lock(mutex_); kept_runs_.contains(&listed)) {
+      return kept_runs_.at(&listed);
+    }
     std::optional<std::vector<BlockRun>> runs;
     session.use_any(*listed.catalog,
                     [&](const Copy&, const engine::ReadRange& read) { runs = engine::read_runs(read, listed.entry); });
@@ -269,17 +288,11 @@ class FileFetcher {
   static bool copy_sent(Session& session, const Copy& source, const ContentId& id, const FileDescriptor& into) {
     empty_out(into, id.size);
     ContentSummer summer;
-    for (uint64_t offset = 0; offset < id.size; offset += session->room->size()) {
-      const auto bytes = std::span(*session->room).first(std::min(session->room->size(), id.size - offset));
-      if (!session->reader.read(source, offset, bytes)) {
-        return false;
-      }
-      if (!is_all_zeros(bytes)) {
-        summer.add(offset, bytes);
-        write_within(into, id.size, offset, bytes);
-      }
-    }
-    return summer.finish(id.size) == id;
+    const auto take = [&](uint64_t offset, ByteView bytes) {
+      summer.add(offset, bytes);
+      write_within(into, id.size, offset, bytes);
+    };
+    return session->reader.read_data(source, take) && summer.finish(id.size) == id;
   }
 
   HostFolders folders_;
@@ -290,6 +303,7 @@ class FileFetcher {
   std::vector<Listed> entries_;  // By key_of.
   std::mutex mutex_;
   std::list<Tools> idle_;
+  std::map<const Listed*, std::vector<BlockRun>> kept_runs_;
 };
 
 }  // namespace
@@ -297,11 +311,16 @@ class FileFetcher {
 records::FileSupply fetch_from(const AddressBook& address_book, const std::filesystem::path& results,
                                const Hosts& hosts, const SentSources* sent, IfHostsAreSilent if_silent) {
   const auto fetcher = std::make_shared<FileFetcher>(address_book, results, hosts, if_silent);
-  const auto copy = [fetcher, sent](const records::WantedFile& wanted, const FileDescriptor& into) {
-    wanted.number == 0 && sent != nullptr && sent->has(wanted.id) ? sent->copy(wanted.id, into)
-                                                                  : fetcher->copy(wanted, into);
+  const auto is_sent = [sent](const records::WantedFile& wanted) {
+    return wanted.number == 0 && sent != nullptr && sent->has(wanted.id);
   };
-  return {copy, std::bind_front(&FileFetcher::locate, fetcher)};
+  const auto copy = [=](const records::WantedFile& wanted, const FileDescriptor& into) {
+    is_sent(wanted) ? sent->copy(wanted.id, into) : fetcher->copy(wanted, into);
+  };
+  const auto position_of = [=](const records::WantedFile& wanted) {
+    return is_sent(wanted) ? records::FileSupply::Position{} : fetcher->position_of(wanted);
+  };
+  return {copy, std::bind_front(&FileFetcher::locate, fetcher), position_of};
 }
 
 }  // namespace simclock::cluster

@@ -17,7 +17,7 @@
 namespace simclock::cluster {
 namespace {
 
-// A host that is writing large files cannot say that it is well.
+// A host that is writing large files gives a sign only after each piece, and some wait for several MiB to be flushed.
 constexpr int kTimeoutsToWriteFiles = 3;
 // Even for a host that the run cannot begin without.
 constexpr Duration kLongestStall = 60s;
@@ -247,7 +247,7 @@ void enlist(Contact& contact, Join join, const SetupFile& setup, const std::func
   if (const auto why = objection(contact.facts, setup.setup)) {
     return contact.reject(*why);
   }
-  const Patience patience{join.host_timeout, stop};
+  const Patience patience{join.host_timeout, stop, setup.line.get()};
   join.setup_bytes = contact.facts.setup_checksum == setup.checksum ? 0 : setup.bytes.size();
   join.ballast.resize(kBallastBytes);
   try {
@@ -260,7 +260,7 @@ void enlist(Contact& contact, Join join, const SetupFile& setup, const std::func
       if (source == setup.sent.count()) {
         return contact.reject(setup.sent.describe_lost(contact.joined.lacking.front()));
       }
-      const Patience for_files{kTimeoutsToWriteFiles * join.host_timeout, stop};
+      const Patience for_files{kTimeoutsToWriteFiles * join.host_timeout, stop, patience.line};
       send_lacking(contact, setup.sent, source, for_files);
       contact.joined = await_joined(*contact.channel, gives_up, for_files);
     }

@@ -47,6 +47,7 @@ struct SetupFile {
   std::string bytes;
   uint64_t checksum = 0;
   SentSources sent;
+  std::shared_ptr<SharedLine> line = std::make_shared<SharedLine>();  // Of all the hosts that are being sent it.
 
   [[nodiscard]] std::vector<std::string> fingerprinted_files() const;
 };

@@ -6,9 +6,11 @@
 
 #include "base/parallel.h"
 #include "cluster/agent/agent.h"
+#include "cluster/agent/file_answer.h"
 #include "cluster/coordinator/hosts/local_agents.h"
 #include "cluster/store/file_store.h"
 #include "cluster/store/parity.h"
+#include "cluster/transport/file_stream.h"
 #include "cluster/transport/wire.h"
 
 namespace simclock::cluster {
@@ -19,6 +21,8 @@ constexpr int kFailuresToGiveUpAHost = 2;
 constexpr size_t kRecallsForEachHost = 2;
 // Small files lie side by side, and each request costs a round trip.
 constexpr uint64_t kBytesReadAhead = 256 << 10;
+// Reading ahead is earned by what is used, so no order of reading can multiply the traffic by much.
+constexpr uint64_t kReadAheadPerByte = 2;
 constexpr size_t kMostWindows = 8;
 
 }  // namespace
@@ -139,9 +143,12 @@ bool HostFolders::Reader::read_remote(const Copy& copy, uint64_t offset, Mutable
     return each.host == copy.host && each.name == copy.name && each.offset <= offset &&
            offset + bytes.size() <= each.offset + each.bytes.size();
   });
+  read_ahead_allowance_ += kReadAheadPerByte * bytes.size();
+  const uint64_t length = std::min({kBytesReadAhead, bytes.size() + read_ahead_allowance_, copy.length - offset});
   if (found != windows_.end()) {
     windows_.splice(windows_.begin(), windows_, found);
-  } else if (Bytes ahead(std::min(kBytesReadAhead, copy.length - offset)); ask(ahead)) {
+  } else if (Bytes ahead(length); ask(ahead)) {
+    read_ahead_allowance_ -= length - bytes.size();
     windows_.push_front({copy.host, copy.name, offset, std::move(ahead)});
     windows_.resize(std::min(windows_.size(), kMostWindows));
   } else {
@@ -149,6 +156,41 @@ bool HostFolders::Reader::read_remote(const Copy& copy, uint64_t offset, Mutable
   }
   copy_bytes(ByteView(windows_.front().bytes).subspan(offset - windows_.front().offset, bytes.size()), bytes.data());
   return true;
+}
+
+bool HostFolders::Reader::read_data(const Copy& copy, const OnData& on_data) {
+  const ReadRequest request{.name = copy.name, .length = copy.length, .omits_zeros = true};
+  bool is_whole = true;
+  uint64_t taken_until = 0;
+  std::exception_ptr failure;
+  const auto take = [&](ByteView chunk) {
+    is_whole = !chunk.empty();
+    take_placed_chunk(chunk, [&](uint64_t offset, ByteView bytes) {
+      try {
+        on_data(offset, bytes);
+      } catch (const std::system_error&) {
+        failure = std::current_exception();  // It is not the host's.
+        throw;
+      }
+      taken_until = offset + bytes.size();
+    });
+  };
+  const bool has_answered = folders_.try_host(copy.host, [&] {
+    ReadRequest rest = request;
+    rest.offset = taken_until;
+    rest.length -= taken_until;
+    if (!folders_.address_book_.is_local) {
+      is_whole = remote_.read(copy.host, rest, take, {});
+      return;
+    }
+    for (FileAnswer answer(folders_.local_folder(copy.host), rest); !answer.is_complete();) {
+      answer.go_on(take);
+    }
+  });
+  if (failure) {
+    std::rethrow_exception(failure);
+  }
+  return has_answered && is_whole;
 }
 
 bool HostFolders::Reader::read(const Copy& copy, uint64_t offset, MutableByteView bytes) {

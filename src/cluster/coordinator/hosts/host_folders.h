@@ -28,6 +28,9 @@ class HostFolders {
 
     // Returns whether the host gave them all. They may be damaged.
     bool read(const Copy& copy, uint64_t offset, MutableByteView bytes);
+    // Hands over all of a file of the scenario but its zeros, and returns whether the host had it all. What `on_data`
+    // throws is passed on.
+    bool read_data(const Copy& copy, const OnData& on_data);
     // After damage was found in them.
     void forget_what_was_read() { windows_.clear(); }
 
@@ -45,6 +48,7 @@ class HostFolders {
     const HostFolders& folders_;
     RemoteFiles remote_;
     std::list<Window> windows_;  // That were read ahead. The last to be used comes first.
+    uint64_t read_ahead_allowance_ = 0;
   };
 
   HostFolders(AddressBook address_book, std::filesystem::path results, const Hosts& hosts);

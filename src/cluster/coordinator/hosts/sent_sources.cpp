@@ -11,6 +11,7 @@
 #include "cluster/coordinator/hosts/risky_reading.h"
 #include "cluster/store/disk.h"
 #include "cluster/store/sent_store.h"
+#include "cluster/transport/file_stream.h"
 #include "guest/sent_file.h"
 
 namespace simclock::cluster {
@@ -47,15 +48,15 @@ void SentSources::read_from(HostId host, const std::string& run, const ContentId
   if (const std::scoped_lock lock(rests_->mutex); awaited_since < rests_->until[host]) {
     return;
   }
-  uint64_t offset = 0;
   const auto on_chunk = [&](ByteView chunk) {
     const OnExit taken([&] { awaited_since = WallClock::now(); });
-    on_data(std::exchange(offset, offset + chunk.size()), chunk);
+    take_placed_chunk(chunk, on_data);
   };
   AddressBook address_book = address_book_;
   address_book.run = run;
   try {
-    RemoteFiles(std::move(address_book)).read(host, {sent_file_name(id), 0, id.size}, on_chunk, stop);
+    RemoteFiles(std::move(address_book))
+        .read(host, {.name = sent_file_name(id), .length = id.size, .omits_zeros = true}, on_chunk, stop);
     const std::scoped_lock lock(rests_->mutex);
     rests_->failed_last.erase(host);
   } catch (const NetworkError&) {

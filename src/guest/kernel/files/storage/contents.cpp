@@ -116,7 +116,14 @@ void Contents::clear_tail() const {
 ScratchFile& Contents::scratch_file() {
   if (!std::holds_alternative<Scratch>(held_)) {
     auto scratch = std::make_unique<ScratchFile>(folder_);
-    for_each_chunk([&](uint64_t offset, ByteView bytes) { scratch->write(offset, bytes); });
+    const auto copy = [&](uint64_t offset, ByteView bytes) { scratch->write(offset, bytes); };
+    const auto next_data = [&](uint64_t at) {
+      return original() != nullptr && at < size() ? original()->next_data(at) : at;
+    };
+    for (uint64_t at = 0; (at = next_data(at)) < size(); at += kChunkBytes) {
+      for_each_chunk(copy, at, at + kChunkBytes);
+    }
+    scratch->resize(size());
     held_ = std::move(scratch);
   }
   return *std::get<Scratch>(held_);

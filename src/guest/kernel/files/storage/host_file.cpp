@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/hash.h"
 #include "base/secrets.h"
@@ -35,15 +36,20 @@ Result<HostFile> HostFile::open(std::string path, bool bundled, const std::funct
   std::optional<std::string_view> known = guest::sightings::recall(Sighting::Kind::kBlockSums, file.path_);
   if (!known) {
     const std::optional<ContentId> sent = sent_as(file.path_);
-    const std::string answer = sent ? file.read_sent_sums(*sent) : file.survey(TRY(told_size()), bundled);
-    known = guest::sightings::remember(Sighting::Kind::kBlockSums, file.path_, answer, false);
+    if (sent) {
+      known = file.read_sent_sums(*sent);
+    } else {
+      const std::string answer = file.survey(TRY(told_size()), bundled);
+      known = guest::sightings::remember(Sighting::Kind::kBlockSums, file.path_, answer, false);
+    }
   }
   if (*known == Sighting::kClosed) {
     return Errno{EACCES};
   }
   file.summary_ = load<Summary>(as_view(*known).data());
   file.part_ = {0, file.summary_.size, file.summary_.checksum};
-  file.sums_ = as_view(*known).subspan(sizeof(Summary));
+  file.stretches_ = {reinterpret_cast<const Stretch*>(known->data() + sizeof(Summary)), file.summary_.stretches};
+  file.sums_ = as_view(*known).subspan(sizeof(Summary) + file.stretches_.size_bytes());
   return file;
 }
 
@@ -52,23 +58,53 @@ std::optional<ContentId> HostFile::sent_as(std::string_view path) {
   return answer ? std::optional(load<ContentId>(as_view(*answer).data())) : std::nullopt;
 }
 
-std::string HostFile::read_sent_sums(const ContentId& id) const {
-  std::string answer(as_text(bytes_of(Summary{.size = id.size, .checksum = id.low})));
-  answer.resize(sizeof(Summary) + guest::blocks_in(id) * sizeof(uint64_t));
-  const MutableByteView sums(reinterpret_cast<uint8_t*>(answer.data()) + sizeof(Summary),
-                             answer.size() - sizeof(Summary));
+std::vector<HostFile::Stretch> HostFile::find_stretches(int descriptor, const ContentId& id) const {
+  const uint64_t start = guest::sums_offset_in(id);
+  const uint64_t blocks = guest::blocks_in(id);
+  std::vector<Stretch> stretches;
+  for (uint64_t block = 0, sums = 0; block < blocks;) {
+    const off_t data = lseek(descriptor, static_cast<off_t>(start + block * sizeof(uint64_t)), SEEK_DATA);
+    if (data < 0 && errno == ENXIO) {
+      break;
+    }
+    const off_t hole = data < 0 ? data : lseek(descriptor, data, SEEK_HOLE);
+    if (hole < 0) {
+      host_failed("find the data in", path_);
+    }
+    const uint64_t first = std::min((data - start) / sizeof(uint64_t), blocks);
+    block = std::min((hole - start + sizeof(uint64_t) - 1) / sizeof(uint64_t), blocks);
+    stretches.push_back({first, block, std::exchange(sums, sums + block - first)});
+  }
+  return stretches;
+}
+
+std::string_view HostFile::read_sent_sums(const ContentId& id) const {
   const int descriptor = try_to_open();
-  if (descriptor < 0 || !read_exactly(descriptor, guest::sums_offset_in(id), sums)) {
+  if (descriptor < 0) {
     host_failed("read", path_);
   }
+  const std::vector<Stretch> stretches = find_stretches(descriptor, id);
+  const Stretch last = stretches.empty() ? Stretch{} : stretches.back();
+  const ByteView table(reinterpret_cast<const uint8_t*>(stretches.data()), stretches.size() * sizeof(Stretch));
+  const MutableByteView answer = guest::sightings::make_room(
+      Sighting::Kind::kBlockSums, path_,
+      sizeof(Summary) + table.size() + (last.first_sum + last.end_block - last.first_block) * sizeof(uint64_t));
+  const Summary summary{.size = id.size, .checksum = id.low, .stretches = stretches.size()};
+  uint8_t* const all_sums = copy_bytes(table, copy_bytes(bytes_of(summary), answer.data()));
   ContentSummer summer;
-  for (uint64_t block = 0; block < guest::blocks_in(id); ++block) {
-    summer.add_sum(block, load<uint64_t>(sums.data() + block * sizeof(uint64_t)));
+  for (const auto& [first, end, first_sum] : stretches) {
+    const MutableByteView sums(all_sums + first_sum * sizeof(uint64_t), (end - first) * sizeof(uint64_t));
+    if (!read_exactly(descriptor, guest::sums_offset_in(id) + first * sizeof(uint64_t), sums)) {
+      host_failed("read", path_);
+    }
+    for (uint64_t block = first; block < end; ++block) {
+      summer.add_sum(block, load<uint64_t>(sums.data() + (block - first) * sizeof(uint64_t)));
+    }
   }
   if (summer.finish(id.size) != id) {
     has_changed();
   }
-  return answer;
+  return as_text(answer);
 }
 
 int HostFile::try_to_open() const {
@@ -95,8 +131,9 @@ std::string HostFile::survey(uint64_t size, bool bundled) {
   if (descriptor < 0 || fstat(descriptor, &before) != 0) {
     host_failed("open", path_);
   }
-  summary_ = {.size = size, .is_restamped = !bundled && guest::is_current_bytecode(path_, descriptor)};
+  summary_ = {.size = size, .stretches = 1, .is_restamped = !bundled && guest::is_current_bytecode(path_, descriptor)};
   std::string answer(sizeof(Summary), '\0');
+  answer += as_text(bytes_of(Stretch{.end_block = (size + kSummedBytes - 1) / kSummedBytes}));
   XXH3_state_t whole;
   XXH3_64bits_reset(&whole);
   KeyFinder finder;
@@ -133,7 +170,31 @@ void HostFile::note_contents(std::string_view answer, bool bundled) const {
   guest::sightings::remember(Sighting::Kind::kContents, path_, answer, !bundled);
 }
 
-uint64_t HostFile::sum_of(uint64_t block) const { return load<uint64_t>(sums_.data() + block * sizeof(uint64_t)); }
+std::span<const HostFile::Stretch>::iterator HostFile::stretch_from(uint64_t block) const {
+  return std::ranges::upper_bound(stretches_, block, {}, &Stretch::end_block);
+}
+
+uint64_t HostFile::sum_of(uint64_t block) const {
+  const auto stretch = stretch_from(block);
+  if (stretch == stretches_.end() || block < stretch->first_block) {
+    return 0;
+  }
+  return load<uint64_t>(sums_.data() + (stretch->first_sum + block - stretch->first_block) * sizeof(uint64_t));
+}
+
+// It goes by the sums, since stretches depend on the host's file system.
+uint64_t HostFile::next_data(uint64_t offset) const {
+  const uint64_t from = part_.at + offset;
+  const uint64_t end = part_.at + size();
+  for (auto stretch = stretch_from(from / kSummedBytes); stretch != stretches_.end(); ++stretch) {
+    for (uint64_t block = std::max(from / kSummedBytes, stretch->first_block); block < stretch->end_block; ++block) {
+      if (block * kSummedBytes >= end || sum_of(block) != 0) {
+        return std::min(std::max(block * kSummedBytes, from), end) - part_.at;
+      }
+    }
+  }
+  return size();
+}
 
 // Always of whole blocks.
 void HostFile::read_unchecked(uint64_t offset, MutableByteView bytes) const {

@@ -3,8 +3,10 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/content_id.h"
 #include "base/result.h"
@@ -39,17 +41,26 @@ class HostFile final : private SummedFile {
   void narrow_to(const Part& part) { part_ = part; }
 
   void read(uint64_t offset, MutableByteView bytes) const;
+  // The first offset from there on that lies in a block of more than zeros, or else the size.
+  [[nodiscard]] uint64_t next_data(uint64_t offset) const;
   [[nodiscard]] uint64_t size() const { return part_.size; }
   [[nodiscard]] uint64_t checksum() const { return part_.checksum; }
   // Good until a few more files have been used.
   [[nodiscard]] int descriptor_for_mapping() const;
 
  private:
-  // In a kBlockSums answer, this comes before the sums.
+  // A kBlockSums answer has this, the stretches, and their sums.
   struct Summary {
     uint64_t size = 0;
     uint64_t checksum = 0;
+    uint64_t stretches = 0;
     bool is_restamped = false;
+  };
+  // Of blocks that have sums. All others are zeros, of which a file may have terabytes.
+  struct Stretch {
+    uint64_t first_block = 0;
+    uint64_t end_block = 0;
+    uint64_t first_sum = 0;
   };
 
   explicit HostFile(std::string path) : path_(std::move(path)) {}
@@ -59,13 +70,18 @@ class HostFile final : private SummedFile {
   [[nodiscard]] int try_to_open() const;
   // Returns the kBlockSums answer, and notes the kContents one.
   std::string survey(uint64_t size, bool bundled);
-  [[nodiscard]] std::string read_sent_sums(const ContentId& id) const;
+  // Keeps the kBlockSums answer, and returns it.
+  [[nodiscard]] std::string_view read_sent_sums(const ContentId& id) const;
+  [[nodiscard]] std::vector<Stretch> find_stretches(int descriptor, const ContentId& id) const;
+  // The first that ends after the block.
+  [[nodiscard]] std::span<const Stretch>::iterator stretch_from(uint64_t block) const;
   void note_contents(std::string_view answer, bool bundled) const;
   [[noreturn]] void has_changed() const;
 
   std::string path_;
   Summary summary_;
   Part part_;
+  std::span<const Stretch> stretches_;
   ByteView sums_;
 };
 

@@ -66,6 +66,7 @@ class HostPath {
 
   // For a file that has been found readable before, on whichever host.
   void read(uint64_t offset, MutableByteView bytes) const;
+  [[nodiscard]] uint64_t next_data(uint64_t offset) const { return readable_contents().next_data(offset); }
   [[nodiscard]] uint64_t checksum() const { return readable_contents().checksum(); }
   // Good until a few more files have been used.
   [[nodiscard]] int descriptor_for_mapping() const;

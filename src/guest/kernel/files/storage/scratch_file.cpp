@@ -211,7 +211,7 @@ void ScratchFile::for_each_chunk(uint64_t start, uint64_t end, const ChunkVisito
 
 uint64_t ScratchFile::next_data(uint64_t offset) const {
   if (original_) {
-    return offset;
+    return std::min(original_->next_data(offset), size_);
   }
   const std::optional<uint64_t> block = list_.next_used(offset / kSummedBytes);
   const uint64_t stored = block ? std::max(offset, *block * kSummedBytes) : size_;
