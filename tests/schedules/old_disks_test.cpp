@@ -132,6 +132,7 @@ TEST(OldDisks, OneFromWhenTheRunHadOneHostDoesNotForkARunThatDoesNotRepeat) {
     schedule.guests.gate = records::start_of(100);
     Command& run = schedule.run();
     const Disk::File snapshot = schedule.hosts[0]->disk.back_up();
+    schedule.cluster_file_of_trials = cluster_file_of({0, 1, 2});
     for (const HostId added : {schedule.add_host(), schedule.add_host()}) {
       schedule.run_for(500ms);
       ASSERT_EQ(schedule.finish(add(schedule, added, &run.machine)).reason, "");

@@ -204,6 +204,7 @@ void Schedule::on_shown(Command& command, const Summary& summary) {
 // What "saved" promises, by the letter.
 void Schedule::try_collecting() {
   is_a_trial_ = true;
+  cluster_file = cluster_file_of_trials.value_or(cluster_file);
   const Instant saved = audit.saved_until();
   Machine& lost = audit.harmed_hosts().empty() ? *hosts[any_host()] : *audit.harmed_hosts().front();
   narrate([&] { return "a trial begins: all lose power, and all but " + lost.name + " return"; });

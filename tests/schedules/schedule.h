@@ -155,6 +155,7 @@ class Schedule final : private Wiretap {
   std::function<void(HostId)> on_start = [](HostId) {};
   std::function<void(HostId, bool with_0)> on_exit = [](HostId, bool) {};
   double chance_of_a_trial = 0.04;  // Of `collect` without some host, whenever more is announced as saved.
+  std::optional<std::string> cluster_file_of_trials;  // If `cluster_file` may list only the host that one does without.
 
  private:
   void on_sent(const Order& order) override;
