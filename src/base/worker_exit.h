@@ -7,12 +7,14 @@ enum class WorkerExit : int {
   kHostFailed = 1,
   kGuestsFillDisk = 3,
   kOtherVersionOfHostsFile = 4,
+  kDiskRefusedFiles = 5,
 };
 
 constexpr bool is_worker_exit(int status) {
   using enum WorkerExit;
   const WorkerExit exit{status};
-  return exit == kHostFailed || exit == kGuestsFillDisk || exit == kOtherVersionOfHostsFile;
+  return exit == kHostFailed || exit == kGuestsFillDisk || exit == kOtherVersionOfHostsFile ||
+         exit == kDiskRefusedFiles;
 }
 
 }  // namespace simclock

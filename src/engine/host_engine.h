@@ -151,6 +151,7 @@ struct Broken {
     kReplayDiffers,  // Or the workers cannot take a new plan as they are.
     kGuestsFillDisk,
     kOtherVersionOfHostsFile,
+    kDiskRefusedFiles,  // For a lack of room that it had not shown, as under a quota.
   };
   Cause cause = Cause::kWorkerDied;
   std::string reason;

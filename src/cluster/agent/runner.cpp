@@ -677,9 +677,10 @@ void Runner::on_event(const engine::Broken& event) {
   using Cause = engine::Broken::Cause;
   switch (event.cause) {
     case Cause::kGuestsFillDisk:
+    case Cause::kDiskRefusedFiles:
       if (workplace_ != nullptr && engine_ != nullptr) {
         workplace_->stocktaker.note_blocks(engine_->bytes_in_blocks());
-        workplace_->stocktaker.tell();
+        workplace_->stocktaker.tell(event.cause == Cause::kDiskRefusedFiles);
       }
       return give_up({Trouble::Kind::kShortOfDisk, event.reason});
     case Cause::kOtherVersionOfHostsFile:

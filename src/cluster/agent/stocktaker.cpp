@@ -112,9 +112,11 @@ Stock Stocktaker::take_stock() {
   return stock;
 }
 
-void Stocktaker::tell(const Assignment& listener) {
+void Stocktaker::tell(const Assignment& listener, bool has_refused_files) {
   try {
-    listener.tell(take_stock());
+    Stock stock = take_stock();
+    stock.has_refused_files = has_refused_files;
+    listener.tell(std::move(stock));
   } catch (const std::system_error&) {
     // The coordinator goes by the last one. A failing disk is reported by those who cannot do without it.
   }

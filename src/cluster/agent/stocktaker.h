@@ -27,8 +27,8 @@ class Stocktaker {
   void weigh_by_ending(const std::function<void()>& end_workers, const std::stop_token& stop);
 
   // Tells the coordinator, who may be that of a later epoch.
-  void tell(const Assignment& listener);
-  void tell() { tell(assignment_); }
+  void tell(const Assignment& listener, bool has_refused_files = false);
+  void tell(bool has_refused_files = false) { tell(assignment_, has_refused_files); }
   // And goes on doing so. Only one thread may call it.
   void keep_telling();
 

@@ -22,9 +22,10 @@ struct Stock {
   uint64_t memory_before_bytes = 0;  // That was free before those that are running began.
   Instant clock;
   GuestSizes guests;
+  bool has_refused_files = false;  // Just now, for a lack of room.
 
   SIMCLOCK_FIELDS(inventory, disk, disk_size_bytes, disk_free_bytes, passing_bytes, memory_free_bytes,
-                  memory_held_bytes, memory_before_bytes, clock, guests)
+                  memory_held_bytes, memory_before_bytes, clock, guests, has_refused_files)
 };
 
 // Whether it is worth waiting for so many bytes to be freed.

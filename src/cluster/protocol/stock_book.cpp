@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/disk_reserve.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {
@@ -75,8 +76,20 @@ std::optional<std::string> blame_on_records(const Stock& stock) {
       scenario::format_bytes(logs));
 }
 
+// No call tells of every kind of quota, so the limit is learnt by meeting it.
+Stock StockBook::within_quota(HostId host, Stock stock) {
+  const uint64_t used = bytes_of_run(stock);
+  if (stock.has_refused_files && stock.disk_free_bytes > kDiskReserve) {
+    quotas_[host] = used;
+  } else if (used > quotas_[host] * kClearlyLarger) {
+    quotas_[host] = 0;
+  }
+  return within({.disk_bytes = quotas_[host]}, std::move(stock));
+}
+
 // Guests that are being restored, or are repeating what they did, will be as large again as they have been seen.
 void StockBook::note(HostId host, Stock stock) {
+  stock = within_quota(host, std::move(stock));
   uint64_t memory_now = 0;
   uint64_t memory_known = 0;
   bool is_later = true;

@@ -41,8 +41,11 @@ class StockBook {
   [[nodiscard]] bool is_filled_by_others(HostId host) const;
 
  private:
+  Stock within_quota(HostId host, Stock stock);
+
   std::map<HostId, Stock> stocks_;
   std::map<HostId, uint64_t> too_small_;  // What the run could have of each disk that refused final files.
+  std::map<HostId, uint64_t> quotas_;     // What the run had of each disk that refused files while it showed room.
   GuestSizes sizes_;
   std::map<GuestId, Instant> sized_at_;
   bool has_run_short_ = false;

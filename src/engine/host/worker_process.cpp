@@ -132,6 +132,7 @@ std::optional<Broken> WorkerProcess::cause_of_death() const {
   };
   using enum Broken::Cause;
   const Broken::Cause cause = exited_for(WorkerExit::kGuestsFillDisk)            ? kGuestsFillDisk
+                              : exited_for(WorkerExit::kDiskRefusedFiles)        ? kDiskRefusedFiles
                               : exited_for(WorkerExit::kOtherVersionOfHostsFile) ? kOtherVersionOfHostsFile
                                                                                  : kWorkerDied;
   return Broken{cause, fmt::format("worker {} {}{}{}", worker(),

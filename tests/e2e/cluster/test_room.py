@@ -14,6 +14,7 @@ from support.disk_faults import DiskFault
 from support.harness import PROGRAMS, SIMCLOCK, Run, flags, live_glob, live_packs, wait_for
 from support.recovering import run_to, until
 from support.rig import DESKS, PORT
+from support.small_programs import compile_c
 
 
 @pytest.fixture
@@ -185,6 +186,47 @@ def test_a_checkpoint_gives_way_to_files(simclock, make_rig, hoarders):
     assert run.wait().digest == simclock.run(scenario).digest
     assert any("it was given up" in warning for warning in run.warnings)
     run.verify()
+
+
+SHOWS_MORE_ROOM = """
+#include <dlfcn.h>
+#include <sys/statvfs.h>
+int statvfs(const char* path, struct statvfs* disk) {
+  const int result = ((int (*)(const char*, struct statvfs*))dlsym(RTLD_NEXT, "statvfs"))(path, disk);
+  disk->f_blocks += 1 << 20;
+  disk->f_bavail += 1 << 20;
+  return result;
+}
+"""
+
+
+def with_quota(rig, size):
+    """As under a quota, host0's disk refuses more than that while it shows gigabytes of room."""
+    library = rig.tool.folder / compile_c(rig.tool, SHOWS_MORE_ROOM, "-shared", "-fPIC")
+    rig.kill_agent(0)
+    rig.resize_disk(0, size)
+    rig.start_agent(0, ["env", f"LD_PRELOAD={library}"])
+    return rig
+
+
+def test_a_checkpoint_gives_way_to_files_under_a_quota(simclock, make_rig, hoarders):
+    scenario = hoarders(1, memory=100, later=150)
+    with checkpointed(simclock, with_quota(make_rig(1), "200m"), scenario) as run:
+        pass
+    assert run.wait().digest == simclock.run(scenario).digest
+    assert any("it was given up" in warning for warning in run.warnings)
+
+
+def test_files_that_exceed_a_quota_are_said_not_to_fit(make_rig, hoarders):
+    run = with_quota(make_rig(1), "60m").start(hoarders(1, files=200)).wait(status=1)
+    assert run.summary["cause"] == "full_disks" and "does not fit" in run.summary["reason"]
+
+
+def test_guests_leave_a_host_whose_quota_is_too_small_for_them(simclock, make_rig, hoarders):
+    scenario = hoarders(3, files=150)
+    run = with_quota(make_rig(3), "60m").start(scenario, checkpoint_every="1h", host_timeout="20s")
+    assert run.wait().digest == simclock.run(scenario).digest
+    assert "no room" in run.summary["recoveries"][0]["cause"]
 
 
 def test_a_checkpoint_leaves_guests_their_room_even_while_it_is_written(simclock, make_rig, hoarders):

@@ -1,5 +1,8 @@
 #include "guest/kernel/files/storage/host_blocks.h"
 
+#include <cstring>
+
+#include "base/disk_reserve.h"
 #include "blocks/keeper.h"
 #include "guest/kernel/files/storage/descriptor_cache.h"
 #include "guest/kernel/files/storage/host_io.h"
@@ -25,6 +28,11 @@ void use_store(const char* doing, Work work) {
     end_worker_for_full_disk();
   } catch (const std::system_error& error) {
     errno = error.code().value();
+    if (is_lack_of_room(error)) {
+      end_worker("its disk has no room for its guests' files in " + guest::world().folders().scratch.native() + ": " +
+                     strerrordesc_np(error.code().value()),
+                 WorkerExit::kDiskRefusedFiles);
+    }
     host_failed(doing, "a file in " + guest::world().folders().scratch.native());
   } catch (const std::exception& error) {
     end_worker(error.what());
