@@ -56,6 +56,10 @@ struct RestorePoint {
   std::string folder;
   PieceLabels labels;
   std::vector<std::string> packs;  // Their paths.
+
+  // A checkpoint is a cut in the old plan's shifted time. Under another plan's offsets some of its packets are due
+  // earlier, so every worker starts before the first of them. None can reach a guest before the cut.
+  [[nodiscard]] Instant first_clock(const Plan& plan) const;
   SIMCLOCK_FIELDS(at, folder, labels, packs)
 };
 

@@ -23,7 +23,7 @@ constexpr double kWeightOfAMessage = 1.0 / 256;
 constexpr int kMostSilentBeats = 5;
 constexpr int kLooksPerBeat = 4;
 // A message of one byte. An empty one is a beat.
-enum class Word : uint8_t { kGoOn, kHold, kWasNotKept };
+enum class Word : uint8_t { kGoOn, kHold, kWasNotKept, kIsHereToStay };
 // To hold stops all traffic from every peer, so it is the last resort.
 constexpr size_t kFullInbox = 4 * Relay::kLongestBacklog;
 
@@ -46,7 +46,7 @@ RelayThread::RelayThread(const HostJob& job, Exchange& exchange, const FileDescr
       on_event_(on_event),
       layout_(decode<PlanLayout>(job.plan.details)),
       relay_(exchange, job.plan, job.host, layout_, Grid(job.scenario.window),
-             {job.most_kept_bytes, job.replays_from, job.restore ? job.restore->at : kStart, job.fellows},
+             {job.most_kept_bytes, job.replays_from, job.restore ? job.restore->first_clock(job.plan) : kStart, job.fellows},
              [this] {
                if (stopping_) {
                  throw Stopping{};
@@ -60,7 +60,10 @@ RelayThread::RelayThread(const HostJob& job, Exchange& exchange, const FileDescr
       beat_(job.beat),
       keeps_traffic_(job.most_kept_bytes() > 0) {
   steps_.open("relay" + std::to_string(job.host), job.host, job.restore ? job.restore->at : kStart);
-  relay_.set_mute(job.replays_from && job.hold_at != kNever);
+  relay_.set_mute(job.replays_from.has_value());
+  if (job.replays_from && job.hold_at == kNever) {
+    let_speak();
+  }
   watch(EPOLL_CTL_ADD, kBell, EPOLLIN | EPOLLET);
   for (auto& given : links) {
     links_[given.first].line = std::move(given.second);
@@ -118,8 +121,17 @@ bool RelayThread::give_up_kept_traffic() {
   return keeps_traffic_.exchange(false);
 }
 
+// It may have nothing to tell some peers for long, and they would keep the lost host's link all that time.
 void RelayThread::let_speak() {
-  ask([this] { relay_.set_mute(false); });
+  ask([this] {
+    if (!relay_.is_mute()) {
+      return;
+    }
+    relay_.set_mute(false);
+    for (const auto& [host, link] : links_) {
+      send(host, bytes_of(Word::kIsHereToStay));
+    }
+  });
 }
 
 void RelayThread::feed(uint32_t host, std::shared_ptr<PeerLink> line, network::CheckpointNumber since) {
@@ -246,6 +258,8 @@ void RelayThread::post(uint32_t host, ByteView message) {
     ask_peers_to_hold(inbox_bytes_ > kFullInbox);
   } else if (Word{message.front()} == Word::kWasNotKept) {
     throw std::runtime_error("it lacked the memory to keep that much");
+  } else if (Word{message.front()} == Word::kIsHereToStay) {
+    set_aside_.erase(host);
   } else {
     link.asks_to_hold = Word{message.front()} == Word::kHold;
   }

@@ -32,7 +32,8 @@ std::map<uint32_t, Duration> least_lookaheads_into_hosts(const Plan& plan, const
 PromiseBook::PromiseBook(Exchange& exchange, const Plan& plan, const Lookaheads& lookaheads)
     : exchange_(exchange),
       entries_(exchange.worker_count()),
-      to_other_hosts_(exchange.local_workers().size(), lookaheads.of_news.least()) {
+      to_other_hosts_(exchange.local_workers().size(), lookaheads.of_news.least()),
+      stamps_seen_(to_other_hosts_.size()) {
   for (bool has_shortened = true; std::exchange(has_shortened, false);) {
     for (LocalIndex local = 0; local < to_other_hosts_.size(); ++local) {
       for (const auto& [to, lookahead] : lookaheads.from[exchange.local_workers()[local]]) {
@@ -53,15 +54,13 @@ PromiseBook::PromiseBook(Exchange& exchange, const Plan& plan, const Lookaheads&
 void PromiseBook::read_promises(std::span<WorkerState> own) {
   collected_ = exchange_.desk(exchange_.relay()).stamp.load();
   has_changed_ |= collected_ != shown_with_;
-  thread_local std::vector<Stamp> seen;
-  seen.resize(own.size());
   for (LocalIndex local = 0; local < own.size(); ++local) {
     const ClockBoard& board = exchange_.board(exchange_.local_workers()[local]);
-    seen[local] = board.stamp_seen.load();
+    stamps_seen_[local] = board.stamp_seen.load();
     own[local].earliest = std::max(own[local].clock, board.quiet_until.load());
   }
   for (LocalIndex local = 0; local < own.size(); ++local) {
-    if (exchange_.desk(local).stamp.load() != seen[local]) {
+    if (exchange_.desk(local).stamp.load() != stamps_seen_[local]) {
       own[local].earliest = own[local].clock;
     }
   }
@@ -127,12 +126,11 @@ void PromiseBook::show() {
   if (!std::exchange(has_changed_, false)) {
     return;
   }
-  thread_local std::vector<Instant> earliest;
-  earliest.resize(entries_.size());
   bool takes_back = false;
   for (WorkerId worker = 0; worker < entries_.size(); ++worker) {
-    earliest[worker] = is_own(worker) ? kNotStarted : earliest_of(worker);
-    takes_back |= earliest[worker] < entries_[worker].shown;
+    Entry& entry = entries_[worker];
+    entry.to_show = is_own(worker) ? kNotStarted : earliest_of(worker);
+    takes_back |= entry.to_show < entry.shown;
   }
   if (takes_back) {
     collected_ = exchange_.restamp_relay(collected_);
@@ -146,8 +144,8 @@ void PromiseBook::show() {
     if (entry.told.clock > exchange_.board(worker).clock.load(std::memory_order_relaxed)) {
       exchange_.publish_clock(worker, entry.told.clock);
     }
-    if (std::exchange(entry.shown, earliest[worker]) != earliest[worker] || is_restamped) {
-      exchange_.publish_quiet(worker, earliest[worker], collected_);
+    if (std::exchange(entry.shown, entry.to_show) != entry.to_show || is_restamped) {
+      exchange_.publish_quiet(worker, entry.to_show, collected_);
     }
   }
 }

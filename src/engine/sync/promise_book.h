@@ -55,6 +55,7 @@ class PromiseBook {
     std::vector<Booking> untold;               // Of this host's packets.
     bool has_untold_repeats = false;
     Instant shown = kNotStarted;
+    Instant to_show = kNotStarted;
     Duration longest_gap{};  // Between two packets of one booking.
   };
 
@@ -67,6 +68,7 @@ class PromiseBook {
   Exchange& exchange_;
   std::vector<Entry> entries_;            // By worker.
   std::vector<Duration> to_other_hosts_;  // By local worker, along the shortest chain.
+  std::vector<Stamp> stamps_seen_;        // By local worker, as last read.
   Stamp collected_ = 0;                   // Every packet up to this stamp is booked, or about to be.
   Stamp shown_with_ = 0;
   bool has_changed_ = false;  // Since it was last shown.

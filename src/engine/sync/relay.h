@@ -29,7 +29,7 @@ class Relay {
   struct Replays {
     std::function<uint64_t()> most_kept_bytes;
     std::optional<network::CheckpointNumber> from;
-    Instant restored_at;
+    Instant restored_at;  // The clock with which its workers begin.
     std::set<uint32_t> fellows;
   };
 
@@ -41,6 +41,7 @@ class Relay {
   void tell_peers(const Send& send);
   // For a replay that may yet be called off. Only its fellows are then told anything.
   void set_mute(bool is_mute) { is_mute_ = is_mute; }
+  [[nodiscard]] bool is_mute() const { return is_mute_; }
   // Throws if the message is malformed.
   void hear(uint32_t host, ByteView message);
   // After a batch of hear().

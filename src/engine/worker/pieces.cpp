@@ -45,6 +45,10 @@ PieceLabel label_of(const NetworkPiece& piece, GuestPool& guests) {
 
 std::string network_piece_name(uint32_t worker) { return kNetworkPiecePrefix + std::to_string(worker); }
 
+Instant RestorePoint::first_clock(const Plan& plan) const {
+  return std::min(at, interval_start(first_moved_packet(labels, plan)));
+}
+
 CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forwarder& forwarder, GuestPool& guests,
                                ImageMemory& memory, AgentLine& agent) {
   const fs::path folder = order.folder;
