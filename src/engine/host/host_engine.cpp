@@ -34,10 +34,12 @@ FileDescriptor file_for_workers(const std::string& contents) {
 struct Sitting {
   Sitting(const HostJob& job, const std::optional<MemoryAddress>& shared)
       : began_at(job.restore ? job.restore->at : kStart),
+        stop_at(job.stop_at),
         descriptors(shared ? Exchange::open(*shared) : Exchange::create(job.plan, job.host, job.cpus)),
         exchange(job.plan, job.host, descriptors) {}
 
   Instant began_at;
+  Instant stop_at;
   Exchange::Descriptors descriptors;
   Exchange exchange;
   std::map<WorkerId, Instant> reported_clocks;
@@ -73,7 +75,11 @@ struct HostEngine::State {
   Instant furthest_clock(WorkerId worker) {
     const std::lock_guard lock(reporting);
     Instant& furthest = sitting->reported_clocks.try_emplace(worker, sitting->began_at).first->second;
-    return furthest = std::max(furthest, exchange().apparent_clock(worker));
+    // A skip or a promise shows an instant before the worker is there, and a run is stopped once it seems to be.
+    const bool is_short_of_stop =
+        sitting->stop_at < kNever && exchange().board(worker).outlook().clock < sitting->stop_at;
+    const Instant latest = is_short_of_stop ? sitting->stop_at - 1ns : kNever;
+    return furthest = std::max(furthest, std::min(exchange().apparent_clock(worker), latest));
   }
 
   // A retiring worker only gives blocks up, so another may write in its name.

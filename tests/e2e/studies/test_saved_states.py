@@ -233,3 +233,13 @@ def test_a_later_pick_does_not_change_the_past_of_a_state(simclock, action):
     later = simclock.run(scenario("700ms", pick), **{"from": "state"})
     assert later.digest == simclock.run(scenario("700ms", pick)).digest
     assert "differs" in simclock.run(scenario("800ms", pick), status=2, **{"from": "state"}).said
+
+
+def test_a_skip_past_its_instant_does_not_stop_a_run_early(simclock):
+    scenario = {"duration": "9s", "guests": {"idle": {"count": 2, "run": "sleep 8"}}}
+    with simclock.held_at(0.2):
+        run = simclock.start(scenario, hosts=2, cores=1, until="0.3s", save="state")
+        wait_for(
+            lambda: run.status is not None or sum(line["virtual_ns"] >= 2e8 for line in run.progress) > 3, "the gate"
+        )
+    assert run.wait().summary["checkpoint_ns"] == 3e8
