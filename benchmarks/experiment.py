@@ -74,7 +74,7 @@ def children_cpu_seconds() -> float:
 def experiment(
     scenario: str, options: Sequence[str], meanwhile: Callable[[Path], None] | None = None
 ) -> Iterator[Results]:
-    """Runs examples/SCENARIO. A run that fails, or delivers a packet outside its window, has no figures."""
+    """Runs examples/SCENARIO. A run has no figures if it fails, delivers a packet late, or recovers without a fault."""
     scratch = Path(tempfile.mkdtemp(prefix="simclock-benchmark-"))
     folder = scratch / "results"
     try:
@@ -89,6 +89,9 @@ def experiment(
         results = Results(folder, time.monotonic() - began, children_cpu_seconds() - cpu_before)
         if "--window" not in options and results.summary["lateness_ns"]["max"] != 0:
             raise SystemExit(f"{' '.join(command)} delivered a packet late")
+        causes = [recovery["cause"] for recovery in results.summary["recoveries"]]
+        if causes and (meanwhile is None or any("internal error" in cause for cause in causes)):
+            raise SystemExit(f"{' '.join(command)} recovered although no fault explains that: {causes}")
         yield results
     finally:
         shutil.rmtree(scratch)

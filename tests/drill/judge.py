@@ -97,6 +97,9 @@ class Judge:
         calm, hurt = self.record.calm, self.record.hurt
         summary = json.loads((hurt / "summary.json").read_text())
         self._expect(Promise.STATUS, summary["status"] == "completed", summary["status"], summary["reason"])
+        for cause in (recovery["cause"] for recovery in summary["recoveries"]):
+            is_ours = any(sign in cause for sign in ["internal error", "the replayed workers", "SIGABRT", "SIGSEGV"])
+            self._expect(Promise.GOES_ON, not is_ours, "no fault explains a recovery:", cause)
         saved = summary["saved_until_ns"]
         self._expect(Promise.SAVED, saved == self.plan.seconds * 10**9, "the run is saved until", saved)
         if calm.exists():

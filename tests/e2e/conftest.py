@@ -54,6 +54,7 @@ def simclock(tmp_path):
     tool = Simclock(tmp_path)
     yield tool
     tool.end_all()
+    assert not tool.unexplained_recoveries()
 
 
 @pytest.fixture

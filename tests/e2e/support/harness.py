@@ -6,6 +6,7 @@ import glob
 import io
 import json
 import os
+import re
 import signal
 import subprocess
 import textwrap
@@ -24,6 +25,8 @@ BUILD = Path(os.environ.get("SIMCLOCK_BUILD", ROOT / "build")).absolute()
 SIMCLOCK = BUILD / "bin" / "simclock"
 # Only to end a test that hangs: no test is about speed.
 PATIENCE = 300
+# No fault of a host, and no load on this machine, explains a recovery with such a cause.
+OWN_FAULT = re.compile("internal error|the replayed workers|killed by SIG(ABRT|SEGV|BUS|ILL|FPE)")
 
 
 def wait_for(condition, what, patience=PATIENCE):
@@ -93,6 +96,7 @@ class Run:
     def __init__(self, tool, folder, words, wrapper=()):
         self.tool = tool
         self.dir = folder
+        tool.results.add(Path(tool.folder, folder))
         self._log = tool.fresh_path("log")
         with self._log.open("wb") as log:
             self.process = tool.spawn(words, wrapper, stdout=log, stderr=subprocess.STDOUT)
@@ -189,6 +193,8 @@ class Simclock:
         self.folder = folder
         self._paths = 0
         self._processes = []
+        self.results = set()
+        self.expects_own_faults = False  # For a test that spoils a worker from within.
 
     def __call__(self, *words, status=0, **options):
         """Runs any command to its end, and checks its exit status unless `status` is None."""
@@ -258,3 +264,14 @@ class Simclock:
         for process in self._processes:
             process.kill()
             process.wait()
+
+    def unexplained_recoveries(self):
+        """A run that recovers has the right result, and so would hide the bug that made it recover."""
+        causes = []
+        for folder in [] if self.expects_own_faults else self.results:
+            for name in glob.glob("summary.json", root_dir=folder) + glob.glob("*/summary.json", root_dir=folder):
+                # Tests damage summaries too.
+                with contextlib.suppress(OSError, ValueError, KeyError, TypeError):
+                    if (folder / name).is_file():
+                        causes += [each["cause"] for each in json.loads((folder / name).read_text())["recoveries"]]
+        return list(filter(OWN_FAULT.search, causes))

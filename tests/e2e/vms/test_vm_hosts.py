@@ -93,6 +93,7 @@ BLOWS = {name: send(signal.Signals[name]) for name in ("SIGKILL", "SIGTERM", "SI
 @pytest.mark.parametrize("victim", ["kernel", "init", "programs"])
 @pytest.mark.parametrize("blow", BLOWS)
 def test_what_the_host_does_to_a_vms_processes_is_recovered_from(simclock, victim, blow):
+    simclock.expects_own_faults = blow == "SIGSEGV"
     calm = simclock.run(one_vm(JOB), cores=1)
     with simclock.held_at(2):
         hurt = simclock.start(one_vm(JOB), cores=1)
