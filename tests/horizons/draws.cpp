@@ -28,7 +28,7 @@ class ScenarioDraw {
  public:
   explicit ScenarioDraw(Random& random)
       : random_(random),
-        duration_(any_of<Duration>(random, {700ms, 1500ms, 1500ms, 20s})),
+        duration_(any_of<Duration>(random, {700ms, 1500ms, 1500ms, 6s})),
         routers_(1 + random.below(6)),
         guests_(2 + random.below(any_of(random, {3, 8, 15}))),
         most_sends_(any_of(random, {1, 4, 64})),
@@ -156,7 +156,7 @@ engine::Plan draw_plan(const scenario::Scenario& scenario, Random& random) {
     request.hosts.push_back({.cores = any_of<uint32_t>(random, {1, 1, 2, 3}), .machine = host});
   }
   engine::Plan plan = engine::Planner(scenario).plan(request);
-  if (plan.neighbours.size() > 2 && random.chance(0.25)) {
+  if (plan.neighbours.size() > 2 && random.chance(0.4)) {
     const bool has_copiers = !decode<engine::PlanLayout>(plan.details).copies.copiers.empty();
     plan.tree = {plan.lookahead_between_hosts * (has_copiers ? 1 : any_of(random, {1, 4})),
                  any_of<uint32_t>(random, {2, 4})};

@@ -16,7 +16,6 @@ Fibers::Fibers(Random random, uint64_t mean_turn, Duration step)
       mean_turn_(mean_turn),
       step_(step),
       longest_delay_(4 + random_.below(13)),
-      snags_(random_.next()),
       starves_(random_.chance(0.6)) {
   fibers = this;
 }
@@ -60,9 +59,12 @@ void Fibers::step(const void* place) {
     return;
   }
   ++steps_taken_;
-  // From a place that does not move when the program is loaded elsewhere.
-  const uintptr_t distance = reinterpret_cast<uintptr_t>(place) - reinterpret_cast<uintptr_t>(&enter);
-  if (mix64(distance + snags_) % 16 == 0 && random_.chance(0.25)) {
+  // Places are drawn in the order in which they are met, so a seed outlasts a change that only moves the code.
+  const auto [snag, is_new] = snags_.try_emplace(place);
+  if (is_new) {
+    snag.value() = random_.below(16) == 0;
+  }
+  if (snag->second && random_.chance(0.25)) {
     ++steps_;
     starves_ ? let_others_take(kLongestStarving) : wait_for_steps(random_.below(uint64_t{1} << longest_delay_));
   } else if (++steps_ >= turn_ends_) {

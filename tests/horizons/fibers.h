@@ -3,6 +3,7 @@
 // Threads that run one at a time, in an order that a seed chooses. Time is a count of their steps, and no wait ever
 // times out.
 
+#include <tsl/robin_map.h>
 #include <ucontext.h>
 
 #include <deque>
@@ -63,7 +64,7 @@ class Fibers {
   uint64_t mean_turn_;
   Duration step_;
   uint64_t longest_delay_;  // As a power of two.
-  uint64_t snags_;
+  tsl::robin_map<const void*, bool> snags_;
   bool starves_;  // At a snag, a thread then waits until no other can go on.
   uint64_t most_steps_ = 0;
   std::function<void(const std::string&)> give_up_;

@@ -17,7 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kSeedsOfATest = 25;
-constexpr uint64_t kMostSteps = 100'000'000;
+constexpr uint64_t kMostSteps = 500'000'000;
 
 const char* const kOneSeed = std::getenv("SIMCLOCK_SEED");
 const char* const kOtherSeeds = std::getenv("SIMCLOCK_SEEDS");
@@ -26,9 +26,10 @@ void disturb(Conductor& run, const scenario::Scenario& scenario, Random& random)
   const uint64_t steps = uint64_t{1} << (6 + random.below(10));
   constexpr uint64_t kPause = 6;
   const bool only_pauses = random.chance(0.2);
-  for (uint64_t acts = random.below(only_pauses ? 40 : 12); acts > 0; --acts) {
+  const bool only_silences = only_pauses || random.chance(0.3);
+  for (uint64_t acts = random.below(only_silences ? 40 : 12); acts > 0; --acts) {
     run.let_run(steps);
-    const uint64_t act = only_pauses ? kPause : random.below(12);
+    const uint64_t act = only_pauses ? kPause : only_silences ? 3 + random.below(4) : random.below(12);
     if (act < 3) {
       run.take_checkpoint(act > 0);
     } else if (act < 9) {

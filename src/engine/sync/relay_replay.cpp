@@ -103,10 +103,11 @@ bool Relay::has_repeated_news(const StandIn& stand_in) const {
 }
 
 void Relay::follow_replay(StandIn& stand_in, Instant clock) {
-  // A quiet worker leaves its clock behind, unless it is called.
-  for (LocalIndex local = 0; promises_ && !has_replayed_ && stand_in.is_near_others(clock) && local < local_.size();
-       ++local) {
-    exchange_.call(local);
+  // A quiet worker leaves its clock behind, unless it is called. Fellows trust its promises only once it has moved.
+  for (LocalIndex local = 0; promises_ && !has_replayed_ && local < local_.size(); ++local) {
+    if (stand_in.is_near_others(clock) || (stand_in.is_fed() && local_[local].clock <= restored_at_)) {
+      exchange_.call(local);
+    }
   }
   owes_peers_its_clocks_ |= stand_in.has_caught_up_with_another(local_);
   if (is_behind_all_ && stand_in.has_fellows()) {
