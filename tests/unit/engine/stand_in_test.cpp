@@ -24,6 +24,13 @@ TEST(AStandIn, HasTimeToRepeatWhatTheLastSurvivorHeardAfterALongSkip) {
   EXPECT_TRUE(stand_in.is_past_the_loss(kAfterTheSkip + StandIn::kLongestOverlap));
 }
 
+TEST(AStandIn, IsNotPastTheLossAtOnceIfTheSurvivorsHadYetToStart) {
+  StandIn stand_in(1, {}, kBeforeTheSkip);
+  stand_in.note_feed(0, {.clocks = {kNotStarted}}, kNotStarted, false);
+  EXPECT_FALSE(stand_in.is_past_the_loss(kBeforeTheSkip));
+  EXPECT_TRUE(stand_in.is_past_the_loss(kBeforeTheSkip + StandIn::kLongestOverlap));
+}
+
 TEST(AStandIn, TellsItsFellowsOfTheFirstSurvivorAndOfTheLast) {
   StandIn first(3, {2}, kStart);
   first.note_feed(0, {.clocks = {kAfterTheSkip}}, kBeforeTheSkip, false);
