@@ -35,7 +35,9 @@ class EventList {
   // For every event, before any is added.
   void expect(const GuestEvent& event) {
     depends_on_the_run_ |= is_a_hold(event) && (event.pick != kNoPick || event.cued);
-    may_crash_ |= event.kind == Kind::kCrash;
+    if (event.kind == Kind::kCrash) {
+      first_crash_ = std::min(first_crash_, event.cued ? kStart : event.at);
+    }
     may_be_killed_ |= event.kind == Kind::kKill;
     may_be_paused_ |= event.kind == Kind::kPause;
   }
@@ -60,7 +62,9 @@ class EventList {
       events.push_back(event);
       events.back().value = depends_on_the_run_ ? event.value : 0;
     }
-    if (event.kind == Kind::kStart && !event.ends_one && may_crash_) {
+    // A later crash must leave the past as it is, or no run could add one to a saved state.
+    if (event.kind == Kind::kStart && !event.ends_one && first_crash_ < kNever &&
+        (event.cued || first_crash_ <= event.at)) {
       event.kind = Kind::kRecover;
       has_effect |= add(event, events);
     }
@@ -76,7 +80,7 @@ class EventList {
 
   Holds holds_;
   bool depends_on_the_run_ = false;
-  bool may_crash_ = false;
+  Instant first_crash_ = kNever;  // None can come sooner.
   bool may_be_killed_ = false;
   bool may_be_paused_ = false;
 };

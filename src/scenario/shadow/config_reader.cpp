@@ -217,6 +217,8 @@ class ConfigReader {
                   .router = attachments[i].router,
                   .access = attachments[i].access,
                   .cpu = read_own_cpu(hosts[i].field, cpu_)};
+      guest.keep =
+          std::vector<std::string>{"*"};  // Shadow leaves all files, and its configuration could not ask for more.
       guest.access.bandwidth = read_bandwidth(hosts[i], "bandwidth_down");
       guest.set_upload_bandwidth(read_bandwidth(hosts[i], "bandwidth_up"));
       guest.captured = read_host_options(hosts[i].field, "host_options", "hosts.*.", captured_by_default_);

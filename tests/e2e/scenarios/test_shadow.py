@@ -158,3 +158,13 @@ def test_a_process_that_never_blocks_holds_up_the_next_only_briefly(simclock):
     ]
     run = simclock.run(configuration({"a": processes}))
     assert 0.01 < float((run.dir / "hosts/a/date.1002.stdout").read_text()) < 0.025
+
+
+def test_the_layout_has_an_output_of_over_a_gibibyte(simclock):
+    size = 1100 << 20
+    second = {"path": "/bin/sh", "args": ["-c", f"echo second; truncate -s {size} /dev/stdout"]}
+    hosts = {"relay": {"network_node_id": 0, "processes": [{"path": "/bin/echo"}, second]}}
+    run = simclock.run(
+        {"general": {"stop_time": "5s"}, "network": {"graph": {"type": "1_gbit_switch"}}, "hosts": hosts}
+    )
+    assert (run.dir / "hosts/relay/sh.1001.stdout").stat().st_size == size

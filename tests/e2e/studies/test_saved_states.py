@@ -243,3 +243,11 @@ def test_a_skip_past_its_instant_does_not_stop_a_run_early(simclock):
             lambda: run.status is not None or sum(line["virtual_ns"] >= 2e8 for line in run.progress) > 3, "the gate"
         )
     assert run.wait().summary["checkpoint_ns"] == 3e8
+
+
+def test_a_later_crash_may_follow_a_start_of_the_past(simclock):
+    past = [{"at": "1500ms", "kill": {"last_printed": "leader", "among": "db"}}, {"at": "2s", "start": "db"}]
+    guests = {"db": shell("while :; do echo leader; sleep 1; done", count=2, expect="running")}
+    simclock.run({"duration": "6s", "guests": guests, "events": past}, until="3s", save="state")
+    later = [*past, {"at": "4s", "crash": "db0"}, {"at": "5s", "start": "db0"}]
+    assert check_goes_on(simclock, {"duration": "6s", "guests": guests, "events": later}).summary["missed_events"] == 0
