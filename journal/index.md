@@ -54,6 +54,7 @@ This page is written by tools/index-journal.
 - [Three old doubts about the cluster](decisions/cluster/three-old-doubts.md)
 - [Twins of inputs](decisions/cluster/twins-of-inputs.md)
 - [When disks forget](decisions/cluster/two-histories.md)
+- [Why two sound hosts of three can still wait for the third](decisions/cluster/two-voters-of-three-hosts.md)
 - [When guests move for room](decisions/cluster/when-guests-move-for-room.md)
 
 ## decisions/engine
@@ -98,6 +99,7 @@ This page is written by tools/index-journal.
 - [Torn writes, flipped bits and failed syncs](decisions/files/disk-faults.md)
 - [A disk that takes time](decisions/files/disk-queue-and-cache.md)
 - [A guest's file tree: an overlay with the host's metadata taken out](decisions/files/file-overlay.md)
+- [One layout of a guest's files](decisions/files/one-layout.md)
 - [What a power loss takes](decisions/files/power-loss.md)
 - [Several disks, raw devices, seeks and stalls](decisions/files/several-disks.md)
 
@@ -194,6 +196,7 @@ This page is written by tools/index-journal.
 - [Compose files are translated into scenarios](decisions/scenario/translating-compose.md)
 - [A new image, command or disk](decisions/scenario/upgrading-a-guest.md)
 - [Which warnings excuse a wrong result?](decisions/scenario/warnings-that-excuse.md)
+- [What a guest has written, for a new image](decisions/scenario/what-a-guest-has-written.md)
 
 ## decisions/search
 
@@ -210,6 +213,7 @@ This page is written by tools/index-journal.
 
 ## decisions/verdict
 
+- [A verdict follows changes, deaths and children](decisions/verdict/changes-deaths-and-children.md)
 - [A verdict rests on declared reporters](decisions/verdict/declared-reporters.md)
 - [Verdicts and their inputs](decisions/verdict/verdicts-and-their-inputs.md)
 - [Verdicts from evidence](decisions/verdict/verdicts-from-evidence.md)
@@ -239,6 +243,7 @@ This page is written by tools/index-journal.
 - [A deposed coordinator ended its successor's run](bugs/cluster/bug-a-deposed-coordinator-ended-its-successors-run.md)
 - [A deputy's results filled its host's disk](bugs/cluster/bug-a-deputys-results-filled-its-disk.md)
 - [A detached run that did not fit had no `cause`](bugs/cluster/bug-a-detached-run-lost-its-cause.md)
+- [A detached run's only host forked it from a restored disk](bugs/cluster/bug-a-detached-runs-only-host-forked-it.md)
 - [A detached run that saves a state never ended](bugs/cluster/bug-a-detached-save-never-ended.md)
 - [A disk from when a run had one host forked it](bugs/cluster/bug-a-disk-of-a-one-host-run-forked-it.md)
 - [A drain that overlapped the loss of a rack took the majority](bugs/cluster/bug-a-drain-beside-a-silent-rack-took-the-majority.md)
@@ -252,6 +257,7 @@ This page is written by tools/index-journal.
 - [A failed `resume --as-new-run` released its hosts from the old run](bugs/cluster/bug-a-failed-new-run-released-the-old-one.md)
 - [After a failed `resume`, a folder learnt of no new hosts](bugs/cluster/bug-a-failed-resume-stopped-the-hints.md)
 - [While no checkpoint fitted, a host that kept failing kept the run at its start](bugs/cluster/bug-a-failing-host-kept-the-run-at-its-start.md)
+- [A fetch of guests' files failed when hosts restarted in turn](bugs/cluster/bug-a-fetch-wrote-off-a-host-for-good.md)
 - [An ended run that was freed could not regain its copies](bugs/cluster/bug-a-freed-run-could-not-regain-its-copies.md)
 - [A full cluster expelled a sound host, or lost its majority](bugs/cluster/bug-a-full-cluster-expelled-a-sound-host.md)
 - [A coordinator that one host still heard held up the run](bugs/cluster/bug-a-half-cut-coordinator-held-the-run.md)
@@ -278,9 +284,11 @@ This page is written by tools/index-journal.
 - [A host that had moved kept its old rack, or could not come back](bugs/cluster/bug-a-moved-host-kept-its-old-rack.md)
 - [A host that had just moved was refused as its own twin](bugs/cluster/bug-a-moved-host-was-refused-as-its-own-twin.md)
 - [A run failed at a needed host's fifth fault](bugs/cluster/bug-a-needed-host-was-not-awaited.md)
+- [A new run counted an archive that refused it](bugs/cluster/bug-a-new-run-counted-an-archive-that-refused-it.md)
 - [A new run refused its second archive](bugs/cluster/bug-a-new-run-refused-its-second-archive.md)
 - [A pasted space made one rack two](bugs/cluster/bug-a-pasted-space-made-one-rack-two.md)
 - [`hosts add` was refused because another host was paused](bugs/cluster/bug-a-paused-host-made-an-addition-fail.md)
+- [A pack that had grown counted as sound, or as lost](bugs/cluster/bug-a-piece-that-had-grown-counted-as-sound.md)
 - [A power cut forgot a drain](bugs/cluster/bug-a-power-cut-forgot-a-drain.md)
 - [A power cut made a results folder forget the added hosts](bugs/cluster/bug-a-power-cut-lost-the-added-hosts.md)
 - [A rack that was cut off stopped a run for minutes](bugs/cluster/bug-a-rack-that-is-cut-off-stops-a-run-for-minutes.md)
@@ -296,12 +304,15 @@ This page is written by tools/index-journal.
 - [A restarted coordinator drained itself for ever](bugs/cluster/bug-a-restarted-coordinator-drained-itself-for-ever.md)
 - [A `resume` lost to the coordinator that it had stopped](bugs/cluster/bug-a-resume-lost-to-the-coordinator-that-it-stopped.md)
 - [A `resume` was outbid by the recovery that it had caused](bugs/cluster/bug-a-resume-was-outbid-by-a-recovery.md)
+- [A run from a state counted another run's archive](bugs/cluster/bug-a-run-from-a-state-counted-another-runs-archive.md)
 - [A run from a state had one file for both copies](bugs/cluster/bug-a-run-from-a-state-had-one-file-for-both-copies.md)
+- [A run on one host called its state's records saved](bugs/cluster/bug-a-run-on-one-host-inherited-saved-records.md)
 - [A detached run that did not fit tried for minutes, and said only `recovering`](bugs/cluster/bug-a-run-waited-for-room-in-silence.md)
 - [A saved state was open to all users](bugs/cluster/bug-a-saved-state-was-open-to-all-users.md)
 - [A whole `collect` kept the failure of an earlier one](bugs/cluster/bug-a-second-collect-kept-a-false-loss.md)
 - [A second `discard` called the run going](bugs/cluster/bug-a-second-discard-called-the-run-going.md)
 - [After two replays in a row, a run could stand still for ever](bugs/cluster/bug-a-second-stand-in-held-back-its-clocks.md)
+- [A shared folder counted as two archives once its id was removed](bugs/cluster/bug-a-shared-folder-counted-twice-without-its-id.md)
 - [Shutting a whole cluster down left its run on two votes](bugs/cluster/bug-a-shutdown-left-a-run-on-two-votes.md)
 - [`--run ID/` wrecked a live run](bugs/cluster/bug-a-slash-after-an-id-wrecked-the-run.md)
 - [A slow host at the start led to a plan that was ten times slower](bugs/cluster/bug-a-slow-host-at-the-start-split-sites.md)
@@ -309,8 +320,10 @@ This page is written by tools/index-journal.
 - [A snapshot of one of two hosts elected itself](bugs/cluster/bug-a-snapshot-of-one-of-two-hosts-elected-itself.md)
 - [A staggered restart ended a detached run](bugs/cluster/bug-a-staggered-restart-ended-a-detached-run.md)
 - [A disk that stalled in a join failed a `resume`](bugs/cluster/bug-a-stall-in-a-join-failed-resume.md)
+- [A state was refused once its cluster file had moved](bugs/cluster/bug-a-state-was-refused-once-its-cluster-file-had-moved.md)
 - [A stopped run on one host was refused after a restart](bugs/cluster/bug-a-stopped-run-on-one-host-was-refused-after-a-restart.md)
 - [A summary was saved past the end](bugs/cluster/bug-a-summary-was-saved-past-the-end.md)
+- [A swap with a drained host lost an address](bugs/cluster/bug-a-swap-with-a-drained-host-lost-an-address.md)
 - [A swapped host that missed the takeover stayed lost](bugs/cluster/bug-a-swapped-host-that-missed-the-takeover-stayed-lost.md)
 - [A takeover forgot the settings, and the hosts' names and roles](bugs/cluster/bug-a-takeover-forgot-the-settings.md)
 - [A detached run that only had to wait was ended](bugs/cluster/bug-a-waiting-run-was-ended.md)
@@ -326,10 +339,12 @@ This page is written by tools/index-journal.
 - [Ctrl-C waited for a whole replay](bugs/cluster/bug-an-interrupt-waited-for-a-replay.md)
 - [An unfinished run of an older build made every SIGTERM fail](bugs/cluster/bug-an-older-builds-run-made-sigterm-fail.md)
 - [`resume` called an added host that its cluster file left out](bugs/cluster/bug-an-omitted-host-was-still-called.md)
+- [An unusable place for a state was found only after the run](bugs/cluster/bug-an-unusable-place-for-a-state-was-found-too-late.md)
 - [Gigabytes of messages of one size, and then of another, failed the run](bugs/cluster/bug-arena-kept-freed-blocks-for-one-size.md)
 - [`attach` passed a gutted folder, and overlooked rolled-back hosts](bugs/cluster/bug-attach-believed-its-folder-and-the-hosts.md)
 - [`attach` forgot the added hosts during a takeover](bugs/cluster/bug-attach-forgot-the-added-hosts-in-a-takeover.md)
 - [Attach gave no backtrace](bugs/cluster/bug-attach-gave-no-backtrace.md)
+- [`attach` gave up on a run whose coordinator it could not reach](bugs/cluster/bug-attach-gave-up-on-an-unreachable-coordinator.md)
 - [Attach hung after the hosts got new addresses](bugs/cluster/bug-attach-hung-after-hosts-got-new-addresses.md)
 - [After `attach`, `saved_until_ns` passed what the folder had, and then went back](bugs/cluster/bug-attach-took-saved-until-back.md)
 - [A backup by hard links failed a live run's host, and then changed](bugs/cluster/bug-backup-failed-a-live-host.md)
@@ -354,6 +369,7 @@ This page is written by tools/index-journal.
 - [Commands that were cut short left false states](bugs/cluster/bug-commands-left-stale-states.md)
 - [Commands lost a run whose hosts had changed](bugs/cluster/bug-commands-lost-a-run-whose-hosts-had-changed.md)
 - [Commands missed hosts of an ended run](bugs/cluster/bug-commands-missed-hosts-of-an-ended-run.md)
+- [Copies on a silent host still counted](bugs/cluster/bug-copies-on-a-silent-host-still-counted.md)
 - [One recovery left both copies of a pack on neighbours](bugs/cluster/bug-copies-on-neighbours.md)
 - [A core file made the host supply all of a program's shared memory](bugs/cluster/bug-core-file-fills-host.md)
 - [A host that was cut off from one peer lost its vote](bugs/cluster/bug-cut-off-host-loses-its-vote.md)
@@ -362,6 +378,7 @@ This page is written by tools/index-journal.
 - [`resume --detach` left before the hosts had their logs back](bugs/cluster/bug-detach-left-before-the-refill.md)
 - [Detaching lost the run's id in silence](bugs/cluster/bug-detach-lost-the-id-in-silence.md)
 - [`--detach` succeeded though the hosts could not call each other](bugs/cluster/bug-detach-succeeded-though-the-hosts-could-not-meet.md)
+- [`discard` never gave up an added member](bugs/cluster/bug-discard-never-gave-up-an-added-member.md)
 - [`discard` waited for a host that was gone for good](bugs/cluster/bug-discard-waited-for-a-host-that-was-gone-for-good.md)
 - [A host that was told twice to hold wrote its checkpoint twice](bugs/cluster/bug-doubled-hold-rewrote-a-checkpoint.md)
 - [Code that could not be rewritten got the host's answers](bugs/cluster/bug-doubtful-code-saw-the-host.md)
@@ -388,6 +405,7 @@ This page is written by tools/index-journal.
 - [A folder that was pruned meanwhile cut a host's inventory short](bugs/cluster/bug-inventory-cut-short.md)
 - [A host that was down as `resume` began was never taken back](bugs/cluster/bug-late-host-was-refused-for-good.md)
 - [An order that arrived late on an old connection deafened hosts, or ended the next coordinator](bugs/cluster/bug-late-orders-from-old-connections.md)
+- [A saved state's logs passed for those of a host that had lost its vote](bugs/cluster/bug-lent-logs-passed-for-a-lost-vote.md)
 - [Links' totals were wrong after a recovery or a move](bugs/cluster/bug-link-totals-after-a-recovery.md)
 - [After a rehearsed recovery no host read its own log again](bugs/cluster/bug-log-unread-after-rehearsal.md)
 - [Without votes, `collect` stopped short of what was saved](bugs/cluster/bug-logs-alone-stopped-short.md)
@@ -402,6 +420,7 @@ This page is written by tools/index-journal.
 - [A modelled host said that it had finished pruning when it had not](bugs/cluster/bug-model-answered-before-it-had-pruned.md)
 - [A detached run stood still, though a command had found its moved hosts](bugs/cluster/bug-moved-hosts-were-not-told-of-each-other.md)
 - [Upgraded agents left a detached run that no build could resume](bugs/cluster/bug-new-agents-rewrote-an-old-builds-votes.md)
+- [Nothing renewed the parity of an ended run's logs](bugs/cluster/bug-nothing-renewed-an-ended-runs-parity.md)
 - [One host whose workers kept dying used up the run's tries](bugs/cluster/bug-one-bad-host-used-up-the-tries.md)
 - [One shared folder counted as two archives](bugs/cluster/bug-one-folder-counted-as-two-archives.md)
 - [`attach` called something saved that only one host could prove](bugs/cluster/bug-one-hosts-proof-counted-as-two.md)
@@ -439,6 +458,7 @@ This page is written by tools/index-journal.
 - [Scattered copies of up to 8 KiB were too cheap](bugs/cluster/bug-some-memory-work-is-too-cheap.md)
 - [A stalled tunnel, or `localhost` in a cluster file, hung a run](bugs/cluster/bug-stalled-tunnel-hung-a-run.md)
 - [One host whose workers always stalled held the run for ever longer](bugs/cluster/bug-stalling-host-held-the-run.md)
+- [`stop` and `hosts` missed a moved study's hosts](bugs/cluster/bug-stop-and-hosts-missed-a-moved-studys-hosts.md)
 - [Stop called a running run not running](bugs/cluster/bug-stop-called-a-running-run-not-running.md)
 - [Stop waited for a run that had been resumed](bugs/cluster/bug-stop-waited-for-the-next-term.md)
 - [Summaries said what no longer held](bugs/cluster/bug-summaries-said-what-no-longer-held.md)
@@ -448,6 +468,7 @@ This page is written by tools/index-journal.
 - [With `copies: 3`, three voters saved on two disks after a cut](bugs/cluster/bug-three-voters-saved-on-two.md)
 - [Tight disks cost more speed and checkpoints than they needed](bugs/cluster/bug-tight-disks-cost-speed-and-checkpoints.md)
 - [The summary claimed two copies too soon](bugs/cluster/bug-two-copies-were-claimed-too-soon.md)
+- [Two `resume` commands both failed](bugs/cluster/bug-two-resumes-both-failed.md)
 - [A host that could not run a guest was found only when its workers died](bugs/cluster/bug-unfit-hosts-failed-in-the-run.md)
 - [`--until` could lie before the state of `--from`](bugs/cluster/bug-until-before-the-state.md)
 - [A `resume` that reached no host made `verify` fail](bugs/cluster/bug-verify-fails-after-a-resume-without-hosts.md)
@@ -462,13 +483,18 @@ This page is written by tools/index-journal.
 - [A fast plan kept guests on a disk that was filling](bugs/engine/bug-a-fast-plan-kept-a-disk-full.md)
 - [A lost host ran on past its stand-in's feed](bugs/engine/bug-a-lost-host-ran-on-past-its-feed.md)
 - [A short pause of a host lost `when` events](bugs/engine/bug-a-pause-lost-when-events.md)
+- [A quiet stand-in did not leave its checkpoint](bugs/engine/bug-a-quiet-stand-in-never-left-its-checkpoint.md)
 - [A released worker ran on an old permit](bugs/engine/bug-a-released-worker-ran-on-an-old-permit.md)
 - [A replay after a failed exit was called different](bugs/engine/bug-a-replay-after-a-failed-exit-was-called-different.md)
+- [A replay was over before it began](bugs/engine/bug-a-replay-was-over-before-it-began.md)
 - [A skip let a worker pass its horizon](bugs/engine/bug-a-skip-raised-a-stale-booking.md)
+- [A skip stopped a run before its `--until`](bugs/engine/bug-a-skip-stopped-a-run-before-its-instant.md)
 - [A run that starts on busy cores stays narrow](bugs/engine/bug-a-start-on-busy-cores-stays-narrow.md)
+- [A survivor kept a lost host's link after the replay](bugs/engine/bug-a-survivor-kept-a-lost-hosts-link.md)
 - [A `when` on a link with background traffic gave each plan its own digest](bugs/engine/bug-a-when-beside-background-gave-each-plan-a-digest.md)
 - [A busy worker was taken for a cut link](bugs/engine/bug-busy-worker-looked-like-a-cut.md)
 - [`core_at` changed the run](bugs/engine/bug-core-at-changed-the-run.md)
+- [Fellows crawled up to their checkpoint](bugs/engine/bug-fellows-crawled-up-to-their-checkpoint.md)
 - [A host whose disk hung kept its workers after the run had left it](bugs/engine/bug-hung-disk-keeps-its-workers.md)
 - [Over 2 GiB of output between two cuts aborted the worker](bugs/engine/bug-much-output-in-one-round.md)
 - [Plans did not know guests' sizes, so runs failed with no fault](bugs/engine/bug-plans-do-not-know-guests-sizes.md)
@@ -479,10 +505,13 @@ This page is written by tools/index-journal.
 
 ## bugs/files
 
+- [A backup's log was cut back where links are not counted](bugs/files/bug-a-backups-log-was-cut-back-on-sshfs.md)
 - [A bracketed folder came empty](bugs/files/bug-a-bracketed-folder-came-empty.md)
 - [A forked child had no faults of its own on mapped files](bugs/files/bug-a-childs-file-faults-were-free.md)
 - [Beside a copy of one disk, nobody took a run over](bugs/files/bug-a-copied-disk-stopped-all-takeovers.md)
 - [A copy that was made in mid-run did not read](bugs/files/bug-a-copy-made-in-mid-run-did-not-read.md)
+- [A deep mount killed a VM's worker](bugs/files/bug-a-deep-mount-killed-a-vms-worker.md)
+- [A failed disk took the page cache from the sound ones](bugs/files/bug-a-failed-disk-took-the-whole-cache.md)
 - [A failed sync at a run's end was forgotten](bugs/files/bug-a-failed-sync-at-the-end-was-forgotten.md)
 - [A fetch gave up though each block had a sound copy](bugs/files/bug-a-fetch-gave-up-though-each-block-was-sound.md)
 - [A final file that had grown counted as a copy](bugs/files/bug-a-final-file-that-had-grown-counted-as-a-copy.md)
@@ -490,20 +519,32 @@ This page is written by tools/index-journal.
 - [A guest's link displaced the user's folder](bugs/files/bug-a-guests-link-displaced-the-users-folder.md)
 - [A disk that a `when` or a pick healed stayed stalled](bugs/files/bug-a-healed-disk-stayed-stalled.md)
 - [A hung mount under a large file held a run's ending for good](bugs/files/bug-a-hung-mount-held-the-ending.md)
+- [A kill emptied a copied folder](bugs/files/bug-a-kill-emptied-a-copied-folder.md)
 - [A kill lost a page that ext4 had zeroed in part](bugs/files/bug-a-kill-lost-a-partly-zeroed-page.md)
+- [A folder that the guest had made hid a new image's files](bugs/files/bug-a-made-folder-hid-a-new-images-files.md)
+- [A mount missed the disk around it](bugs/files/bug-a-mount-missed-the-disk-around-it.md)
+- [A new image made a mount count as moved](bugs/files/bug-a-new-image-made-a-mount-count-as-moved.md)
+- [A new run did not make lost final files again](bugs/files/bug-a-new-run-did-not-remake-lost-final-files.md)
 - [A final pack that had lost its end was not mended](bugs/files/bug-a-pack-that-lost-its-end-was-not-mended.md)
 - [A passing error was called a lost file](bugs/files/bug-a-passing-error-was-called-a-lost-file.md)
 - [A folder's read-only second place missed its writes](bugs/files/bug-a-read-only-second-place-missed-writes.md)
 - [A resume without a majority changed the folder's cluster file](bugs/files/bug-a-refused-resume-changed-the-cluster-file.md)
+- [A removed name came back with a later image](bugs/files/bug-a-removed-name-came-back-with-an-image.md)
 - [Disks that lost only their last commit took back what was saved](bugs/files/bug-a-rollback-of-one-commit-went-unseen.md)
 - [A run that left less did not fit at its end](bugs/files/bug-a-run-that-left-less-did-not-fit.md)
 - [A second fetch kept the first one's link](bugs/files/bug-a-second-fetch-kept-the-first-ones-link.md)
+- [A sent folder displaced a mount](bugs/files/bug-a-sent-folder-displaced-a-mount.md)
 - [A synchronous write that ended short was never synced](bugs/files/bug-a-short-synchronous-write-was-not-synced.md)
 - [A slow disk outlasted its `for`](bugs/files/bug-a-slow-disk-outlasted-its-for.md)
 - [A stalled disk held no process](bugs/files/bug-a-stalled-disk-held-no-process.md)
 - [A power loss took an `fallocate` that ext4 had committed](bugs/files/bug-a-synced-fallocate-was-lost.md)
+- [A VM's results lacked a volume](bugs/files/bug-a-vms-results-lacked-a-volume.md)
 - [An earlier release's equal files could not be fetched](bugs/files/bug-an-earlier-releases-equal-files-could-not-be-fetched.md)
+- [An emptied disk kept an old second place](bugs/files/bug-an-emptied-disk-kept-an-old-second-place.md)
+- [An emptied volume was filled from the old image](bugs/files/bug-an-emptied-volume-was-filled-from-the-old-image.md)
+- [A mapped file that was larger than the cache gave SIGBUS on a sound disk](bugs/files/bug-an-evicted-page-was-taken-for-a-failed-read.md)
 - [An old disk and an empty one saved a second history](bugs/files/bug-an-old-disk-and-an-empty-one-saved-a-second-history.md)
+- [An upgrade kept the old program](bugs/files/bug-an-upgrade-kept-the-old-program.md)
 - [Any sync saved other files' names](bugs/files/bug-any-sync-saved-all-names.md)
 - [A call acted before the disk had read its structure](bugs/files/bug-calls-acted-before-their-structures-were-read.md)
 - [Calls that waited for the disk did not hold their file's position](bugs/files/bug-calls-did-not-hold-their-position.md)
@@ -532,6 +573,7 @@ This page is written by tools/index-journal.
 - [A run that was killed before its hosts knew it kept its folder](bugs/files/bug-false-start-kept-its-folder.md)
 - [`fault_seed` did not move failed syncs or look-ups](bugs/files/bug-fault-seed-did-not-move-errors.md)
 - [Faults on mapped files were nearly free](bugs/files/bug-faults-on-mapped-files-were-nearly-free.md)
+- [Sent files did not come back to an emptied disk or a tmpfs](bugs/files/bug-files-did-not-come-back.md)
 - [A scenario's files lose their permission bits](bugs/files/bug-files-lose-their-permission-bits.md)
 - [A folder that a service bound twice became two](bugs/files/bug-folder-bound-twice-split.md)
 - [A folder that a failed try had made was never synced into its parent](bugs/files/bug-folder-of-a-failed-try-was-never-synced.md)
@@ -544,11 +586,13 @@ This page is written by tools/index-journal.
 - [A read or write that hung was never noticed](bugs/files/bug-hung-reads-unnoticed.md)
 - [Sequences that shared a descriptor got no read-ahead](bugs/files/bug-interleaved-reads-got-no-read-ahead.md)
 - [`io_destroy` dropped a sync in flight](bugs/files/bug-io-destroy-dropped-a-sync.md)
+- [A pattern of keep missed a volume](bugs/files/bug-keep-missed-a-volume.md)
 - [A kill undid truncations that were saved, and kept attributes and room that were not](bugs/files/bug-kill-mishandled-sizes-attributes-and-room.md)
 - [A kill removed a link to a mounted file](bugs/files/bug-kill-removed-a-link-to-a-mounted-file.md)
 - [A large write took effect before the disk had read its source](bugs/files/bug-large-write-ran-ahead-of-its-source.md)
 - [A later hint lost pages that had been written](bugs/files/bug-later-hint-lost-written-pages.md)
 - [Links in a results folder made commands change files outside it](bugs/files/bug-links-in-results.md)
+- [The summary listed flipped bits that the file did not have](bugs/files/bug-listed-flips-were-not-in-the-file.md)
 - [`mlock` gave `EFAULT` where Linux gives `ENOMEM`](bugs/files/bug-mlock-gave-the-error-of-madvise.md)
 - [A command whose folder was moved wrote into the next one at that path](bugs/files/bug-moved-folder-was-written-by-its-path.md)
 - [Names led out of a received folder](bugs/files/bug-names-led-out-of-a-received-folder.md)
@@ -556,6 +600,7 @@ This page is written by tools/index-journal.
 - [One disk filled while the cluster had room](bugs/files/bug-one-disk-filled-while-others-had-room.md)
 - [One entry that could not be unpacked lost every guest's files](bugs/files/bug-one-entry-loses-all-files.md)
 - [A missing file was also called an internal error](bugs/files/bug-other-version-was-called-an-internal-error.md)
+- [A padded zstd archive was refused](bugs/files/bug-padded-zstd-was-refused.md)
 - [A folder that was listed in pages lost names](bugs/files/bug-paged-listings-skipped-names.md)
 - [`MADV_POPULATE_*` succeeded in a full `/dev/shm`](bugs/files/bug-populating-hid-a-lack-of-room.md)
 - [A power cut after the end took the final files' parity](bugs/files/bug-power-cut-took-the-final-files-parity.md)
@@ -569,7 +614,9 @@ This page is written by tools/index-journal.
 - [A file that replaced another came back empty](bugs/files/bug-replaced-file-came-back-empty.md)
 - [A working folder that the guest replaced was lost](bugs/files/bug-replaced-working-folder-was-lost.md)
 - [An `ioctl`, AIO and rings did not wait for cold pages](bugs/files/bug-requests-did-not-wait-for-cold-pages.md)
+- [Syncs saved too much, and writes that must not wait did](bugs/files/bug-requests-that-linux-limits-were-carried-out.md)
 - [Restored data was refused after `discard`](bugs/files/bug-restored-data-was-refused-after-discard.md)
+- [The results lacked what was written to a second place](bugs/files/bug-results-lacked-a-second-place.md)
 - [The results' own files were not synced, and a `collect` that was cut short barred the next](bugs/files/bug-results-not-synced.md)
 - [`resume` trusted what a failed sync had left](bugs/files/bug-resume-trusted-a-failed-sync.md)
 - [Rewritten code missed later writes to its file](bugs/files/bug-rewritten-code-missed-later-writes.md)
@@ -589,6 +636,7 @@ This page is written by tools/index-journal.
 - [A sync chased other threads' writes, and stores to a mapping took no time to sync](bugs/files/bug-sync-took-the-wrong-time.md)
 - [An image's file with synced changes was missing from the results](bugs/files/bug-synced-file-was-missing-from-the-results.md)
 - [Syncs that overlapped or failed lost what ext4 keeps](bugs/files/bug-syncs-forgot-what-they-had-not-saved.md)
+- [A process guest's journal had no place on the disk](bugs/files/bug-the-journal-had-no-place-on-the-disk.md)
 - [The new parts misjudged seven cases](bugs/files/bug-the-new-parts-misjudged-seven-cases.md)
 - [A given file vanished, a populated mapping was no copy, and a failed bind lost data](bugs/files/bug-three-silent-differences.md)
 - [Tidying emptied the saved files where link counts are always 1](bugs/files/bug-tidying-emptied-saved-files.md)
@@ -744,6 +792,8 @@ This page is written by tools/index-journal.
 ## bugs/memory
 
 - [A restored fork got its parent's page](bugs/memory/bug-a-restored-fork-got-its-parents-page.md)
+- [Shared memory did not count against `memory`](bugs/memory/bug-shared-memory-was-not-counted.md)
+- [The OOM killer took every process for one deleted file](bugs/memory/bug-the-oom-killer-took-every-process.md)
 
 ## bugs/network
 
@@ -863,10 +913,12 @@ This page is written by tools/index-journal.
 - [A run of 150 ms was said to go on from 21.2 s](bugs/records/bug-times-past-the-end-were-reported.md)
 - [A killed audit and a paused client counted as having run](bugs/records/bug-two-silent-processes-counted-as-having-run.md)
 - [An assertion's report without its newline was dropped](bugs/records/bug-unfinished-report-was-dropped.md)
+- [An upgrade that never booted was not missed](bugs/records/bug-upgrade-that-never-booted-was-not-missed.md)
 - [`verify` failed a run whose second copy was made after its end](bugs/records/bug-verify-failed-a-late-second-copy.md)
 - [`verify` failed sound runs that had not ended](bugs/records/bug-verify-fails-unfinished-runs.md)
 - [`verify` passed a summary that its records belie](bugs/records/bug-verify-passed-a-changed-summary.md)
 - [`verify` passed a summary that claimed too many records or copies](bugs/records/bug-verify-passed-claims-of-records-and-copies.md)
+- [`verify` passed a folder whose saved records had been written off](bugs/records/bug-verify-passed-records-that-were-written-off.md)
 - [Views of a run misled, though its records were right](bugs/records/bug-views-of-a-run-misled.md)
 - [The way to the results was misread, and not all of it was synced](bugs/records/bug-way-to-the-results.md)
 - [An event with `when`, and the same with `at`, gave two digests](bugs/records/bug-when-and-at-gave-two-digests.md)
@@ -876,6 +928,7 @@ This page is written by tools/index-journal.
 
 - [A key deep in an archive on a host reached the guests](bugs/scenario/bug-a-key-deep-in-a-hosts-archive-passed.md)
 - [A key deep in an image's archive reached the guests](bugs/scenario/bug-a-key-deep-in-an-images-archive-passed.md)
+- [A later crash rewrote an earlier start](bugs/scenario/bug-a-later-crash-rewrote-a-start.md)
 - [A later pick seemed to change a state's past](bugs/scenario/bug-a-later-pick-changed-a-states-past.md)
 - [A name moved to an address that its guest did not have](bugs/scenario/bug-a-name-moved-without-its-guest.md)
 - [A Shadow host's processes with one `start_time` raced](bugs/scenario/bug-a-shadow-hosts-processes-raced.md)
@@ -890,6 +943,7 @@ This page is written by tools/index-journal.
 - [Five Compose keys differed from Docker in silence](bugs/scenario/bug-compose-keys-misread.md)
 - [Compose's networks, limits and open input did nothing](bugs/scenario/bug-compose-keys-that-bound-a-service-did-nothing.md)
 - [Large unquoted numbers differed from Compose's](bugs/scenario/bug-compose-respelled-other-numbers.md)
+- [Damaged tars of a root file system ran](bugs/scenario/bug-damaged-tars-ran.md)
 - [`network_mode: bridge` joined the project's network](bugs/scenario/bug-dockers-bridge-was-the-default-network.md)
 - [An event that found nothing to act on vanished, or was listed as done](bugs/scenario/bug-event-that-found-nothing-vanished.md)
 - [A throttled link and a slowed CPU outlasted their events](bugs/scenario/bug-events-outlasted-their-ends.md)
@@ -917,6 +971,7 @@ This page is written by tools/index-journal.
 - [Hosts on one node of a Shadow graph got another edge's latency and loss](bugs/scenario/bug-shadow-hosts-left-their-self-loop.md)
 - [A Shadow program with a name of 244 bytes failed its run at the end](bugs/scenario/bug-shadow-output-name-too-long.md)
 - [Of two equally short paths in a Shadow graph, half of the flows took the lossy one](bugs/scenario/bug-shadow-ties-ignored-loss.md)
+- [Shadow's layout lacked a large output](bugs/scenario/bug-shadows-layout-lacked-large-output.md)
 - [Events of one instant were listed out of order, and drawn clock steps were refused](bugs/scenario/bug-small-faults-of-listed-and-drawn-events.md)
 - [An SBOM or a second build made a sound layout ambiguous](bugs/scenario/bug-sound-oci-index-refused.md)
 - [A rebuilt image ran as its old build](bugs/scenario/bug-stale-image-ran.md)
@@ -926,23 +981,28 @@ This page is written by tools/index-journal.
 
 ## bugs/study
 
+- [A checker changed in a hidden folder](bugs/study/bug-a-checker-changed-in-a-hidden-folder.md)
 - [A moved study called another study's hosts](bugs/study/bug-a-moved-study-called-anothers-hosts.md)
 - [A received folder put its state anywhere](bugs/study/bug-a-received-folder-put-its-state-anywhere.md)
 - [A study kept runs whose sync had failed, and removed sound ones](bugs/study/bug-a-study-kept-runs-whose-sync-failed.md)
 - [A study of a Compose file mixed two builds of an image](bugs/study/bug-a-study-mixed-two-builds-of-an-image.md)
+- [A study passed with a rebuilt image](bugs/study/bug-a-study-passed-with-a-rebuilt-image.md)
 - [A study that was moved with its scenario was refused](bugs/study/bug-a-study-that-moved-with-its-scenario-was-refused.md)
 - [A study's logs showed guests' output to every user](bugs/study/bug-a-studys-logs-were-public.md)
 - [A study's replaced runs kept their agents from exiting with 0](bugs/study/bug-a-studys-replaced-runs-held-their-hosts.md)
 - [A study's run was called completed before it was synced](bugs/study/bug-a-studys-run-completed-before-its-sync.md)
 - [A warm-up stayed on the hosts for good](bugs/study/bug-a-warm-up-stayed-on-the-hosts.md)
+- [Added runs dropped the columns of earlier ones](bugs/study/bug-added-runs-dropped-columns.md)
 - [Added runs spoke for the whole study](bugs/study/bug-added-runs-spoke-for-a-study.md)
 - [An addition to a study changed the hosts of its waiting runs](bugs/study/bug-addition-changed-the-hosts-of-waiting-runs.md)
+- [A checker on PATH was no input of its study](bugs/study/bug-checker-on-the-path-was-no-input.md)
 - [`discard` of a study took other runs](bugs/study/bug-discard-of-a-study-took-other-runs.md)
 - [Transfers that began on the same nanosecond still lost other segments than Linux's](bugs/study/bug-equal-starts-still-lost-other-segments.md)
 - [The example of a cut-off etcd leader, and its test, assumed one round of election](bugs/study/bug-etcd-test-assumes-one-round.md)
 - [Failed runs did not come first in a study without checks](bugs/study/bug-failed-runs-were-not-first.md)
 - [The comparison with Linux failed on an incast, and the idle round trip's test was loose](bugs/study/bug-incast-compared-at-unequal-computing-time.md)
 - [Ctrl-C made a study's starting run count as failed](bugs/study/bug-interrupt-failed-a-starting-run.md)
+- [junit.xml passed a study whose verdicts no longer held](bugs/study/bug-junit-passed-a-study-in-doubt.md)
 - [A key inside a varied key could not vary](bugs/study/bug-key-inside-a-varied-key-was-refused.md)
 - [A long line was several for a metric, a wildcard dropped groups, and a study held on to old paths](bugs/study/bug-long-lines-wildcards-and-moved-studies.md)
 - [A moved study's unfinished run lost its checker](bugs/study/bug-moved-study-lost-its-checker.md)
@@ -950,11 +1010,14 @@ This page is written by tools/index-journal.
 - [A failure with pinned guests could not be repeated or shrunk](bugs/study/bug-pinned-guests-could-not-be-shrunk.md)
 - [A refused command changed a study](bugs/study/bug-refused-command-changed-a-study.md)
 - [A refused study left an empty folder](bugs/study/bug-refused-study-left-a-folder.md)
+- [A finished study passed with another value of a variable](bugs/study/bug-resume-passed-with-another-variable.md)
+- [A second judging ran all checkers at once](bugs/study/bug-second-judging-ran-all-checkers-at-once.md)
 - [A Shadow study that named its own folder stopped](bugs/study/bug-shadow-study-sends-its-own-folder.md)
 - [`shrink` dropped the audit if the fault was an `exec` too](bugs/study/bug-shrink-dropped-an-audit-beside-an-exec.md)
 - [`shrink` removed the audit, and said that no fault mattered](bugs/study/bug-shrink-removed-the-audit.md)
 - [Four small faults of studies, `diff` and `run`](bugs/study/bug-small-faults-of-studies-and-diff.md)
 - [Small incasts ran 1.6 times as fast as Linux's](bugs/study/bug-small-incasts-ran-too-fast.md)
+- [A state was lent to hosts that could not reach it](bugs/study/bug-state-was-lent-to-hosts-out-of-reach.md)
 - [A `stop` excused any death of a server](bugs/study/bug-stop-excused-a-crash.md)
 - [Studies and `collect` decided by the text of a failure](bugs/study/bug-studies-read-a-failures-text.md)
 - [A study gave runs one copy, or stopped, when hosts came and went](bugs/study/bug-study-and-its-hosts.md)
@@ -989,22 +1052,31 @@ This page is written by tools/index-journal.
 
 ## bugs/verdict
 
+- [A check passed on a history with gaps](bugs/verdict/bug-a-check-passed-on-a-history-with-gaps.md)
 - [A client that was paused until its `stop` passed](bugs/verdict/bug-a-client-paused-until-its-stop-passed.md)
 - [A key deep in an archive was sent to the guests](bugs/verdict/bug-a-key-deep-in-a-sent-archive-passed.md)
 - [A later kill undid a failure](bugs/verdict/bug-a-kill-undid-a-failure.md)
+- [A reporter's child died unseen](bugs/verdict/bug-a-reporters-child-died-unseen.md)
+- [A server that never came up counted as heard](bugs/verdict/bug-a-server-that-never-came-up-counted.md)
+- [A slow disk changed how an exit was judged](bugs/verdict/bug-a-slow-disk-changed-how-an-exit-was-judged.md)
+- [An empty match hid a line's later numbers](bugs/verdict/bug-an-empty-match-hid-later-numbers.md)
 - [What a kernel answered by itself left before the work on it had passed](bugs/verdict/bug-answers-left-before-their-work.md)
 - [An assertion was dated by a later report](bugs/verdict/bug-assertion-had-a-later-time.md)
 - [A check passed although it had not heard from a client](bugs/verdict/bug-check-overlooked-a-client.md)
+- [A checker inherited an ignored SIGPIPE](bugs/verdict/bug-checker-inherited-an-ignored-sigpipe.md)
 - [A checker's children outlived simclock](bugs/verdict/bug-checker-outlived-simclock.md)
 - [The checker took a killed coordinator's last writes for a broken promise](bugs/verdict/bug-checker-took-a-ragged-end-for-a-fault.md)
 - [`collect` changed a metric that an earlier release had saved](bugs/verdict/bug-collect-changed-an-earlier-releases-metric.md)
+- [A count hid a second match in a line](bugs/verdict/bug-count-hid-a-second-match.md)
 - [The C++ SDK's assertions were never heard](bugs/verdict/bug-cpp-sdk-was-never-heard.md)
+- [A `done` line on standard error spoke for standard output](bugs/verdict/bug-done-on-stderr-spoke-for-stdout.md)
 - [An earlier boot spoke for one that was killed](bugs/verdict/bug-earlier-boot-spoke-for-a-later-one.md)
 - [A changed verdict in the summary was believed](bugs/verdict/bug-edited-verdict-was-believed.md)
 - [The run's end cut a child's number](bugs/verdict/bug-end-cut-a-childs-number.md)
 - [An event took a client's report unseen](bugs/verdict/bug-events-took-a-report-unseen.md)
 - [Metrics, tables and readers gave figures from part of their input](bugs/verdict/bug-figures-from-part.md)
 - [Four more ways to overlook a client](bugs/verdict/bug-four-ways-to-overlook-a-client.md)
+- [A check passed on a history behind an absolute link](bugs/verdict/bug-history-behind-an-absolute-link.md)
 - [Under a parent that ignored SIGCHLD, every command failed](bugs/verdict/bug-ignored-sigchld-failed-checks.md)
 - [`Infinity` in an assertion's details failed its check](bugs/verdict/bug-infinity-in-details-failed-a-check.md)
 - [A sum of large whole numbers was rounded](bugs/verdict/bug-large-sum-was-rounded.md)
@@ -1016,29 +1088,43 @@ This page is written by tools/index-journal.
 - [A metric skipped lines with an empty group or a CRLF](bugs/verdict/bug-metric-skipped-lines.md)
 - [An `Always` hid a `Sometimes` with the same message](bugs/verdict/bug-namesake-hid-a-sometimes.md)
 - [The new verdicts misjudged three cases](bugs/verdict/bug-new-verdicts-misjudged-three-cases.md)
+- [Reports through a hard link were not heard](bugs/verdict/bug-reports-through-a-hard-link.md)
+- [Reports through a link were not heard](bugs/verdict/bug-reports-through-a-link-were-not-heard.md)
 - [Root kept the capabilities that it dropped](bugs/verdict/bug-root-kept-dropped-capabilities.md)
 - [The program of seeded schedules could crash after its test had passed](bugs/verdict/bug-schedules-crashed-at-their-exit.md)
 - [A server that hung in its shutdown passed](bugs/verdict/bug-server-ignored-its-stop.md)
+- [Signals sent a client away unseen](bugs/verdict/bug-signals-sent-a-client-away-unseen.md)
 - [A count of complaints passed although nobody had looked](bugs/verdict/bug-silence-of-nobody-passed.md)
+- [A state hid a lost history from a new done line](bugs/verdict/bug-state-hid-a-lost-history-from-a-new-done-line.md)
 - [A saved state refused a new check of assertions](bugs/verdict/bug-state-refused-an-assertion-check.md)
 - [A stuck client with a `stop` was overlooked, and a helper was not](bugs/verdict/bug-stopped-client-was-overlooked.md)
+- [Damage that nobody read counted as applied](bugs/verdict/bug-unread-damage-counted-as-applied.md)
 - [Verdicts that looked better than the run](bugs/verdict/bug-verdicts-looked-better-than-the-run.md)
 
 ## bugs/vm
 
+- [A `corrupt` event froze a VM's programs](bugs/vm/bug-a-corrupt-event-froze-a-vm.md)
+- [A debugger in a VM could not clear a flag, and so changed the program's answer](bugs/vm/bug-a-debugger-in-a-vm-could-not-clear-a-flag.md)
+- [A VM paid nothing for a durable direct write](bugs/vm/bug-a-forced-write-paid-no-flush.md)
+- [A new image took a VM's moved folder](bugs/vm/bug-a-new-image-took-a-moved-folder.md)
 - [A restored VM read another worker's page](bugs/vm/bug-a-restored-vm-read-another-workers-page.md)
 - [A second place hid a VM's folder from the results](bugs/vm/bug-a-second-place-hid-a-folder-from-the-results.md)
 - [A VM could not open its output to read as well](bugs/vm/bug-a-vm-could-not-open-its-output-to-read.md)
+- [A VM faulted on an access that was not made](bugs/vm/bug-a-vm-faulted-on-an-access-that-was-not-made.md)
+- [A VM that rewrote its disk filled its host's](bugs/vm/bug-a-vm-kept-removed-packs-open.md)
 - [A VM did not resolve a name with a final dot](bugs/vm/bug-a-vm-knew-no-final-dot.md)
+- [In a VM, `int $0x80` made another call than the one that it named](bugs/vm/bug-a-vms-32-bit-call-was-another-call.md)
 - [A VM's seccomp filter was told an address in the kernel](bugs/vm/bug-a-vms-filter-gets-a-kernel-address.md)
 - [A VM's given files had another device than their folder, and another inode in its listing](bugs/vm/bug-a-vms-given-files-had-other-numbers.md)
 - [A VM's given files did not keep to its disk's settings](bugs/vm/bug-a-vms-given-files-missed-the-disk.md)
+- [A VM did not put a signal's alternate stack back](bugs/vm/bug-a-vms-handler-lost-its-stack.md)
 - [A VM's mapped pages were too cheap](bugs/vm/bug-a-vms-mapped-pages-were-cheap.md)
 - [A VM's overlay lost data that ext4 keeps](bugs/vm/bug-a-vms-overlay-showed-through.md)
 - [A VM's script did not start on a failing disk](bugs/vm/bug-a-vms-script-did-not-start-on-a-failing-disk.md)
 - [A VM's wild pointers read the host's stack and clock](bugs/vm/bug-a-vms-wild-pointers-read-the-host.md)
 - [In a VM, a write parted a file from its hard links](bugs/vm/bug-a-vms-write-parted-hard-links.md)
 - [A file of an earlier VM recipe stayed in the build folder](bugs/vm/bug-an-earlier-recipes-file-stayed-in-the-build.md)
+- [A VM's export looked in the wrong folder of the overlay](bugs/vm/bug-an-export-looked-in-the-wrong-folder.md)
 - [A VM's ext4 confirmed writes that it had not saved](bugs/vm/bug-ext4-confirmed-writes-after-errors.md)
 - [A fork that failed for lack of memory panicked a VM](bugs/vm/bug-failed-fork-panicked-a-vm.md)
 - [A VM that was killed with a full disk came back read-only](bugs/vm/bug-full-vm-disk-came-back-read-only.md)

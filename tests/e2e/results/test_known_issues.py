@@ -10,12 +10,13 @@ from support.open_cases import CASES_OF
 
 TESTS_OF = {
     **{issue: ["the_case_is_right"] for issue in CASES_OF},
-    "An undone overwrite": ["an_overwrite_that_a_kill_undid_does_not_hide_the_new_images_file"],
-    "Shared memory": ["shared_memory_counts_against_the_limit"],
-    "The journal's own commits": ["a_stalled_disk_holds_up_a_program_that_never_syncs"],
     "Randomness": ["rdrand_follows_the_seed_in_a_measured_guest"],
     "A start that starts nothing": ["a_kill_that_ends_inside_a_crash_starts_nothing"],
     "Repeated records": ["records_that_are_repeated_take_no_further_room"],
+    "Buffers behind a `done` line": ["a_done_line_does_not_hide_a_complaint_in_another_buffer"],
+    "One lost final file": ["resume_copies_the_other_final_files_beside_one_that_is_lost"],
+    "Two voters": ["two_sound_hosts_of_three_go_on_without_the_third"],
+    "Data in the stack pointer": ["an_address_of_the_hosts_does_not_fault_until_it_is_reached_for"],
     "Hard links": ["the_hosts_hard_links_are_one_file"],
     "An uncovered append": ["it_uncovers_an_append_that_reached_the_disk_without_its_size"],
     "Wild pointers": ["a_wild_store_to_the_workers_data_faults"],
@@ -56,9 +57,6 @@ TESTS_OF = {
         "a_run_that_does_not_repeat_goes_on_however_much_is_damaged",
         "a_last_large_file_is_collected_however_much_of_it_is_damaged",
     ],
-    "An old disk of a small run": ["a_detached_run_does_not_go_on_from_a_disk_of_when_it_had_one_host"],
-    "An archive that is ahead of a new run": ["a_new_run_is_collected_in_an_archive_that_was_ahead_of_it"],
-    "Records that no host has": ["verify_tells_of_saved_records_that_collect_has_written_off"],
     "A shutdown host by host": ["a_run_goes_on_without_its_first_host_after_a_shutdown_host_by_host"],
     "Runs of 0.4.0 and earlier": [
         "a_table_shows_no_noise_of_a_sum_that_0_4_0_took_although_its_scenario_is_gone",
