@@ -1,5 +1,6 @@
 """A run from a saved state is the run that it would have been from time 0."""
 
+import os
 import shutil
 import signal
 import sys
@@ -110,6 +111,12 @@ def test_a_run_on_one_host_calls_nothing_saved_that_its_state_did(simclock):
     assert GOES_ON in run.said
     assert {line["saved_until_ns"] for line in [run.summary, *run.progress]} == {0}
     run.verify()
+
+
+def test_a_state_whose_summary_is_damaged_is_done_without(simclock):
+    simclock.run(WRITER, until="1s", save="state")
+    os.truncate(simclock.folder / "state/summary.json", 100)
+    check_goes_on(simclock, WRITER, is_served=False)
 
 
 def test_pieces_with_bytes_past_their_end_are_fetched_again(simclock):

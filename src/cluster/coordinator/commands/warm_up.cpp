@@ -142,10 +142,17 @@ bool reaches(const AddressBook& hosts, HostId host, const HostAddress& other) tr
   return false;
 }
 
+// Damage to it is no mistake of the user's, and only keeps the state from saving any time.
+std::optional<Summary> summary_of_state(const fs::path& folder) try {
+  return ResultsFolder(folder).summary();
+} catch (const InputError& damage) {
+  throw std::runtime_error(damage.what());
+}
+
 class SavedState {
  public:
   explicit SavedState(const Invocation& invocation) : folder_(invocation.warm_up) {
-    const std::optional<Summary> summary = ResultsFolder(folder_).summary();
+    const std::optional<Summary> summary = summary_of_state(folder_);
     insist(summary && !summary->ended, "it holds no saved state");
     summary_ = summary.value_or(Summary{});
     std::map<HostId, Vote> votes;
