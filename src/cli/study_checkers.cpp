@@ -84,6 +84,11 @@ std::string way_it_has_failed(const verdict::Finding& check) {
   return check.made_by && check.outcome == verdict::Outcome::kFailed && has_answered ? check.way : check.earlier_way;
 }
 
+bool has_failed_a_command(const fs::path& results) {
+  return std::ranges::any_of(cluster::ResultsFolder(results).summary().value().checks,
+                             [](const auto& check) { return !way_it_has_failed(check.second).empty(); });
+}
+
 }  // namespace
 
 StudyCheckers::StudyCheckers(const study::Study& study, fs::path folder, const fs::path& old_scenario_file,
@@ -162,14 +167,23 @@ void StudyCheckers::judge_all(Time last_change) const {
                                            results.string(), *damage, resume_command(results, "collect")));
     }
   });
+  const size_t unfailed =
+      std::stable_partition(runs.begin(), runs.end(), std::not_fn(has_failed_a_command)) - runs.begin();
   // All go first, so that a crash leaves no old verdict beside a new one.
   for_each_run([&](const fs::path& results) { take_verdicts_back(results, last_change); });
   study::write_tables(study_, study::tabulate(study_, folder_), folder_);
-  for_each_run([this](const fs::path& results) {
-    if (Summary summary = cluster::ResultsFolder(results).summary().value(); interrupts_() == 0) {
-      run_pending_checks(summary, results, interrupts_);
-    }
-  });
+  const auto judge = [&](size_t first, size_t end, size_t threads) {
+    in_parallel(end - first, threads, [&](size_t run, size_t) {
+      if (Summary summary = cluster::ResultsFolder(runs[first + run]).summary().value(); interrupts_() == 0) {
+        run_pending_checks(summary, runs[first + run], interrupts_);
+      }
+    });
+  };
+  // A checker's scratch file looks like a change to it, and another checker could hide a failure by writing there.
+  const std::optional<ChangeTimes> before = unfailed < runs.size() ? look_at_files() : std::nullopt;
+  const size_t tried = std::max<size_t>(unfailed, 1);
+  judge(0, tried, at_once);
+  judge(tried, runs.size(), before && look_at_files() != before ? 1 : at_once);
 }
 
 }  // namespace simclock::cli

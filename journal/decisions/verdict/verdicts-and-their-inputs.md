@@ -30,7 +30,7 @@ A second judging once turned a right failure into a pass, with no change to the 
 | Option | Outcome |
 | --- | --- |
 | A failure always stays | Not built. A mended checker could never pass its study. |
-| Judge failed runs again one at a time | Not built. A checker with a bug fails all of a thousand runs, and those would take hours. |
+| Judge failed runs again one at a time | Built only for checkers that are seen to write in a watched folder. A checker with a bug fails all of a thousand runs, and those would take hours. |
 | A failure may become a pass only if a watched file is newer than the verdict | Built. The summary keeps the earlier answer as `earlier_way`, so neither a crash nor a third judging forgets it. |
 
-A timeout is no answer, and may be followed by a pass. A checker's own scratch file in a watched folder looks like a change, so the manual says that commands run side by side.
+A timeout is no answer, and may be followed by a pass. A checker's own scratch file in a watched folder looks like a change, which is why failures are then judged alone. The first judging still runs side by side, as the manual says.

@@ -143,3 +143,12 @@ def test_a_state_is_lent_only_to_hosts_that_reach_it(simclock, make_rig, cut, is
     run = rig.start(scenario, cluster=rig.cluster_file([2, 3, 4]), **{"from": "state"}).wait()
     assert ("goes on from the saved state" if is_used else "cannot reach those that have it") in run.said
     assert run.stdout("g") == "woke\n"
+
+
+def test_checkers_that_write_in_their_folder_overturn_no_failure_side_by_side(simclock):
+    # It fails only if it has its scratch file to itself.
+    scenario = judged_by(simclock, 'echo "$1" >scratch; sleep 0.3; test "$(cat scratch)" != "$1"')
+    study = simclock.run(scenario, seeds="1", cores=1, status=1)
+    simclock.run(scenario, seeds="2", out=study.dir, cores=1, status=1)
+    simclock.run(scenario, seeds="3", out=study.dir, cores=1, status=1)
+    assert verdicts(study) == ["failed"] * 3
