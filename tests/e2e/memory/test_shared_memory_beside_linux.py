@@ -50,3 +50,23 @@ if os.fork() == 0:
 print(os.waitstatus_to_exitcode(os.wait()[1]))
 """
     assert output_of(simclock, {"kind": kind, "cpu": "free", "memory": "128MiB", "run": python(script)}) == "-9"
+
+
+@BOTH_KINDS
+@pytest.mark.parametrize("flush, fate", [("1.2s", "0"), ("9s", "-9")])
+def test_the_oom_killer_waits_a_while_for_a_victim_that_is_in_a_sync(simclock, kind, flush, fate):
+    script = """
+def fill_and_sync():
+    view = mmap.mmap(-1, 90 << 20)
+    for _ in range(90):
+        view.write(b"x" * (1 << 20))
+    uncached_file()
+def grow():
+    time.sleep(1)
+    own = b"x" * (45 << 20)
+    time.sleep(4)
+children = [os.fork() or (work(), os._exit(0)) for work in (fill_and_sync, grow)]
+print(*(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]) for child in children))
+"""
+    guest = {"kind": kind, "cpu": "free", "memory": "128MiB", "disk": {"fsync": flush, "spread": 0}}
+    assert output_of(simclock, guest | {"run": python(script)}).split() == ["-9", fate]

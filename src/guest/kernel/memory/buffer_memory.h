@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -44,6 +45,7 @@ class BufferMemory final : private Timer {
   [[nodiscard]] uint64_t bytes_in_arena() const { return bytes_ - outside_; }
   // Has the guest's limit enforced once the present step has ended, since that may kill the caller.
   void check_soon();
+  void check_by(Instant at) { set(std::min(deadline(), at)); }
   // See held_bytes.h.
   std::shared_ptr<Overflow> overflow();
   // The capacities of the pipes that the user has made, added up.

@@ -28,6 +28,9 @@ using machine::TouchedPages;
 constexpr uint64_t kMostBufferBytes = 6 * machine::kGiB;
 static_assert(kMostBufferBytes + kMostBufferBytes / 4 < machine::kArenaBytes);
 
+// How long Linux waits for a victim to exit before it looks for the next.
+constexpr Duration kPatienceWithAVictim = 2s;
+
 uint64_t limit_of(const Kernel& kernel) { return kernel.spec().memory_bytes; }
 
 // One that is bound to exit is about to give its memory back.
@@ -87,9 +90,22 @@ bool may_exceed_limit(Kernel& kernel) {
                                          limit_of(kernel);
 }
 
+bool is_bound_to_exit(const Process* process) { return process->memory && process->exit_status; }
+
 // It is bound to exit, and the disk does not keep it waiting.
 bool is_leaving(const Process* process) {
-  return process->memory && process->exit_status && std::ranges::any_of(process->threads(), &Thread::runnable);
+  return is_bound_to_exit(process) && std::ranges::any_of(process->threads(), &Thread::runnable);
+}
+
+// What files in memory may give back once the disk lets a victim go. If there is any, it arranges a later check.
+uint64_t await_bytes_of_victim(Kernel& kernel) {
+  const auto& kill = kernel.files().volume().file_memory().last_oom_kill;
+  const Instant given_up_at = kill.at + kPatienceWithAVictim;
+  if (kernel.now() >= given_up_at || std::ranges::none_of(kernel.processes().all(), is_bound_to_exit)) {
+    return 0;
+  }
+  kernel.buffers().check_by(given_up_at);
+  return std::min(kill.bytes, bytes_in_memory_files(kernel));
 }
 
 // As on Linux, that includes the pages of shared memory that it has used.
@@ -114,7 +130,7 @@ std::string describe_shortage(Kernel& kernel, const std::vector<Process*>& holde
   // Any buffer or file in memory may be about to go with such a process. Its exit brings another check.
   const bool may_go = std::ranges::any_of(kernel.processes().all(), is_leaving);
   const uint64_t buffers = may_go ? 0 : kernel.buffers().bytes();
-  const uint64_t in_files = may_go ? 0 : bytes_in_memory_files(kernel);
+  const uint64_t in_files = may_go ? 0 : bytes_in_memory_files(kernel) - await_bytes_of_victim(kernel);
   if (may_exceed_limit(kernel) && bytes_held_by(holders) + locked_file_bytes(kernel) + in_files >
                                       limit_of(kernel) - std::min(buffers, limit_of(kernel))) {
     return "it ran out of memory (`memory` is " + std::to_string(limit_of(kernel) / machine::kMiB) + " MiB)";
@@ -172,6 +188,7 @@ void enforce_memory_limit(Kernel& kernel) {
     }
     const Process& victim = **std::ranges::max_element(holders, {}, bytes_blamed_on);
     kernel.warn(shortage + ", and its OOM killer killed " + victim.name);
+    kernel.files().volume().file_memory().last_oom_kill = {kernel.now(), bytes_in_memory_files(kernel)};
     for (Process* process : holders) {
       if (process->memory == victim.memory) {
         doom(*process, SIGKILL);

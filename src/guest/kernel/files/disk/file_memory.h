@@ -31,8 +31,13 @@ class FileMemory {
   [[nodiscard]] Totals totals() const;
 
   uint64_t most_locked_bytes = 0;  // What was last counted, and all that may have been locked since.
-  uint64_t major_faults = 0;       // Since the last boot.
-  PageSet mapped;                  // Of files whose mappings wait for their pages.
+  // When the OOM killer last struck, and what the files in memory held then.
+  struct {
+    Instant at = Instant::min();
+    uint64_t bytes = 0;
+  } last_oom_kill;
+  uint64_t major_faults = 0;  // Since the last boot.
+  PageSet mapped;             // Of files whose mappings wait for their pages.
 
  private:
   Kernel& kernel_;
