@@ -1,0 +1,90 @@
+"""Open bugs of disks and their faults."""
+
+import pytest
+
+from support.open_bugs import beside_linux, on_the_way, open_bug, output_of
+from support.python_guests import BOTH_KINDS, python
+
+pytestmark = pytest.mark.usefixtures("vm_kernel")
+
+CORRUPT = {"at": "1s", "corrupt": "a", "files": "data"}
+ERRORS = {"at": "1.5s", "guest": "a", "set": {"disk": {"errors": "100%"}}, "for": "1s"}
+KILL = {"at": "3s", "kill": "a", "for": "1s"}
+DAMAGE = """
+def count_damage():
+    print(sum(byte not in b"x\\0" for byte in open("data", "rb").read()))
+def fail_directly(transfer):
+    try:
+        transfer(os.open("data", os.O_RDWR | os.O_DIRECT), [mmap.mmap(-1, 4096)], 0)
+    except OSError:
+        return
+    raise SystemExit("the transfer succeeded")
+if os.path.exists("data"):
+    raise SystemExit(count_damage())
+"""
+
+
+def in_a_vm(reason):
+    return pytest.mark.parametrize("kind", ["process", pytest.param("vm", marks=open_bug(reason))])
+
+
+@on_the_way()
+def run_of(simclock, kind, script, *events, **keys):
+    guest = {"kind": kind, "cpu": "free", "run": python(DAMAGE + script), **keys}
+    return simclock.run({"duration": "30s", "guests": {"a": guest}, "events": [CORRUPT, *events]})
+
+
+def check_that_only_unseen_damage_is_missed(run):
+    assert run.summary["missed_events"] == (0 if run.stdout("a").strip() == "1" else 1)
+
+
+@BOTH_KINDS
+@open_bug("an overwrite forgets the damage at once")
+def test_damage_that_a_kill_brings_back_is_read(simclock, kind):
+    script = 'file = uncached_file(); time.sleep(2); os.pwrite(file, b"x" * 4096, 0); time.sleep(9)'
+    check_that_only_unseen_damage_is_missed(run_of(simclock, kind, script, KILL))
+
+
+@in_a_vm("the place of damage that was only in the cache is still watched")
+def test_damage_that_a_kill_takes_away_is_not_read(simclock, kind):
+    script = """
+file = os.open("data", os.O_RDWR | os.O_CREAT)
+os.ftruncate(file, 4096), os.sync(), os.write(file, b"x" * 4096), time.sleep(9)
+"""
+    check_that_only_unseen_damage_is_missed(run_of(simclock, kind, script, KILL))
+
+
+@in_a_vm("a direct transfer counts as it begins")
+@pytest.mark.parametrize(
+    "then",
+    ["fail_directly(os.preadv)", "fail_directly(os.pwritev); time.sleep(1); count_damage()"],
+    ids=["read", "write"],
+)
+def test_a_direct_transfer_that_fails_neither_reads_nor_replaces_damage(simclock, kind, then):
+    check_that_only_unseen_damage_is_missed(run_of(simclock, kind, f"uncached_file(); time.sleep(2); {then}", ERRORS))
+
+
+@in_a_vm("every page that enters a mapping counts as read")
+def test_populating_a_mapping_reads_no_damage(simclock, kind):
+    script = "file = uncached_file(); time.sleep(2); mmap.mmap(file, 0, mmap.MAP_SHARED | mmap.MAP_POPULATE)"
+    check_that_only_unseen_damage_is_missed(run_of(simclock, kind, script))
+
+
+@in_a_vm("a page that the disk is reading is locked")
+def test_bits_flip_on_time_behind_a_slow_request(simclock, kind):
+    script = "file = uncached_file(); time.sleep(0.8); os.pread(file, 1, 0)"
+    slow = {"at": "0.5s", "guest": "a", "set": {"disk": {"latency": "2s"}}}
+    assert run_of(simclock, kind, script, slow).summary["corrupted"][0]["at_ns"] < 1.001e9
+
+
+@beside_linux("inodes are not counted")
+def test_a_disk_runs_out_of_inodes(simclock, kind):
+    script = """
+try:
+    for name in range(os.statvfs(".").f_ffree + 1):
+        os.mknod(str(name))
+except OSError as error:
+    print(errno.errorcode[error.errno])
+"""
+    guest = {"kind": kind, "cpu": "free", "run": python(script), "disk": {"size": "128MiB"}}
+    assert output_of(simclock, guest) == "ENOSPC"
