@@ -348,6 +348,16 @@ time.sleep(2), os.preadv(raw, [block(b"x")], 0)
     assert run.summary["missed_events"] == 1
 
 
+@BOTH_KINDS
+def test_errors_are_met_by_a_direct_write_that_fails(simclock, kind):
+    script = """
+raw = os.open("/dev/sdb", os.O_WRONLY | os.O_DIRECT)
+time.sleep(2), report(outcome(os.write, raw, block(b"x")))
+"""
+    run = simclock.run(with_disks(script, kind, [change("1s", "raw", errors="100%")]))
+    assert (reported(run), run.warnings) == (["EIO"], [])
+
+
 @pytest.mark.parametrize("megabytes, missed", [(1, 1), (3, 0)])
 def test_a_smaller_disk_that_never_fills_is_reported(simclock, megabytes, missed):
     script = f'time.sleep(2), outcome(save, "/wal/f", bytes({megabytes} * MB))'

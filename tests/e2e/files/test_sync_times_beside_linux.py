@@ -52,6 +52,17 @@ time_each(lambda turn: os.fsync(folder))
 
 
 @BOTH_KINDS
+def test_the_second_of_two_appended_logs_has_a_commit_of_its_own(simclock, kind):
+    script = """
+logs = [os.open(name, os.O_WRONLY | os.O_CREAT) for name in "ab"]
+time_each(lambda turn: ([os.write(log, page) for log in logs], [*map(os.fdatasync, logs)]))
+"""
+    seek, flush = 0.01156, 0.00833
+    times = times_of(simclock, kind, script, disk={"like": "hdd", "spread": 0})
+    assert times == approx([2 * (2 * seek + flush)], abs=0.002)
+
+
+@BOTH_KINDS
 def test_a_stalled_disk_holds_up_a_program_that_never_syncs(simclock, vm_kernel, kind):
     script = """
 longest, file = 0, os.open("log", os.O_WRONLY | os.O_CREAT)

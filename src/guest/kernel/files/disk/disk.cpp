@@ -247,6 +247,9 @@ bool Disk::will_fail_direct_write(uint64_t bytes) {
   for (uint64_t done = 0; done < bytes && !fails; done += Pages::kPerGroup * Pages::kBytesEach) {
     fails = queue_.fails();
   }
+  if (fails) {
+    faults_.meet(number_, devices::DiskFaultWatch::kTransfer);  // It is never submitted.
+  }
   return fails;
 }
 

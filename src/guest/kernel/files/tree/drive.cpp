@@ -78,8 +78,8 @@ std::unique_ptr<PendingSync> Drive::begin_sync(Node& node, bool only_data, uint6
   auto sync = std::make_unique<PendingSync>(*this);
   work.disk = disk_.number();
   auto* file = dynamic_cast<RegularFile*>(&node);
-  // A folder's sync is only a commit, and ext4 makes no empty one.
-  if (file == nullptr && !journal_.oldest_change()) {
+  // A folder's sync is only a commit, and ext4 makes no empty one. But it must save the pages that were written early.
+  if (file == nullptr && !journal_.has_entries() && ordered_.empty()) {
     return sync;
   }
   work.flush = true;
@@ -104,7 +104,7 @@ std::unique_ptr<PendingSync> Drive::begin_sync_of_all(DiskWork& work) {
   }
   cover_the_rest(*sync, journal().running(), work);
   work = disk_.sync_of_all();
-  work.has_journal_entries = journal_.oldest_change().has_value();
+  work.has_journal_entries = journal_.has_entries();
   return sync;
 }
 
@@ -125,7 +125,7 @@ void Drive::cover_the_rest(PendingSync& sync, Transaction needed, DiskWork& work
   }
   work.commits = !journal_.has_committed(needed) || journal_.is_overdue(kernel_.monotonic());
   if (work.commits) {
-    work.has_journal_entries = journal_.oldest_change().has_value();
+    work.has_journal_entries = journal_.has_entries();
     sync.cover_journal();
   }
   for (OrderedData& data : ordered_) {

@@ -36,6 +36,10 @@ class Journal {
   [[nodiscard]] bool has_committed(Transaction transaction) const { return transaction <= committed_; }
   void note_change(Duration now) { first_changes_.try_emplace(running_, now); }
   [[nodiscard]] std::optional<Duration> oldest_change() const;
+  // Pages get their places as they are written, which may be long after the call that changed them.
+  void note_placement() { last_placement_ = running_; }
+  // Whether a commit would have anything to write.
+  [[nodiscard]] bool has_entries() const { return !first_changes_.empty() || !has_committed(last_placement_); }
 
   void note_entry(StoredDirectory& folder, std::string_view name, std::shared_ptr<Node> before, bool was_hidden);
   // Call these two before the change.
@@ -97,6 +101,7 @@ class Journal {
   size_t sweep_after_ = kLeastBetweenSweeps;
   Transaction running_ = 1;
   Transaction committed_ = 0;
+  Transaction last_placement_ = 0;
   std::map<Transaction, Duration> first_changes_;
   // A transaction is committed whole, so only the first change of each thing in it is kept.
   std::set<std::pair<const StoredDirectory*, std::string>> entries_since_mark_;

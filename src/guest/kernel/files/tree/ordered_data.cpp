@@ -30,7 +30,8 @@ uint64_t OrderedData::end_of_last_page() const {
 }
 
 void OrderedData::note_layout_change(Pages pages) {
-  const Journal& journal = file_.drive().journal();
+  Journal& journal = file_.drive().journal();
+  journal.note_placement();
   std::erase_if(placed_in_, [&](const auto& entry) { return journal.has_committed(entry.first); });
   layout_changed_in_ = journal.running();
   placed_in_[layout_changed_in_] += bytes_of_pages(pages);
