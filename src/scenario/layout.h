@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "scenario/guest_paths.h"
@@ -60,15 +61,21 @@ class Layout {
   // Each comes before those inside it.
   [[nodiscard]] const std::vector<Area>& areas() const { return areas_; }
   // The innermost that holds the path, which may be the area's own.
-  [[nodiscard]] const Area& area_at(const std::filesystem::path& path) const { return areas_[index_at(path)]; }
+  [[nodiscard]] const Area& area_at(const std::string& path) const { return areas_[index_at(path)]; }
 
  private:
   using Kind = GuestMount::Kind;
 
-  [[nodiscard]] size_t index_at(const std::filesystem::path& path) const {
+  // As `is_within`, for the plain absolute paths that are here. A guest may have thousands of `files`, and each start
+  // of its container asks about them all, so this takes no path apart.
+  static bool holds(std::string_view folder, std::string_view path) {
+    return path.starts_with(folder) && (path.size() == folder.size() || folder == "/" || path[folder.size()] == '/');
+  }
+
+  [[nodiscard]] size_t index_at(std::string_view path) const {
     size_t index = areas_.size() - 1;
     // A mount at the root only protects it.
-    while (index > 0 && (areas_[index].path == "/" || !is_within(path, areas_[index].path))) {
+    while (index > 0 && (areas_[index].path == "/" || !holds(areas_[index].path, path))) {
       --index;
     }
     return index;
@@ -124,7 +131,7 @@ class Layout {
     std::ranges::stable_sort(sent, {}, [](const Seed& seed) { return std::ranges::count(seed.path, '/'); });
     for (Area& area : areas_) {
       const auto innermost =
-          std::find_if(sent.rbegin(), sent.rend(), [&](const Seed& seed) { return is_within(area.path, seed.path); });
+          std::find_if(sent.rbegin(), sent.rend(), [&](const Seed& seed) { return holds(seed.path, area.path); });
       if (area.kind != Kind::kWhatIsThere && innermost != sent.rend() &&
           !is_hidden_by_mount(guest, innermost->path, area.path)) {
         area.seeds.push_back(
@@ -134,7 +141,7 @@ class Layout {
     for (Seed& seed : sent) {
       const Area& area = area_at(seed.path);
       if (area.path != seed.path || area.kind == Kind::kWhatIsThere) {
-        areas_[index_at(std::filesystem::path(seed.path).parent_path())].seeds.push_back(std::move(seed));
+        areas_[index_at(std::string_view(seed.path).substr(0, seed.path.rfind('/')))].seeds.push_back(std::move(seed));
       }
     }
   }
