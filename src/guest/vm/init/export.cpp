@@ -9,7 +9,9 @@
 #include <deque>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <set>
+#include <tuple>
 
 #include "base/content_id.h"
 #include "guest/kernel/files/export.h"
@@ -130,6 +132,8 @@ class TreeExport {
   // changed.
   void add_working_folder(const std::string& root, const fs::path& path, bool only_changes) {
     top_ = FileDescriptor::open(root + path.string(), O_PATH);
+    top_path_ = root + path.string();
+    given_top_ = FileDescriptor(open((kLower + path.string()).c_str(), O_PATH));
     changes_ = FileDescriptor::open(kChanges, O_RDONLY);
     for (const fs::path& name : path.relative_path()) {
       changes_ = open_folder(changes_, name);
@@ -169,7 +173,8 @@ class TreeExport {
     size_t prefix_size = 0;
     bool only_changes = false;
     bool is_in_upper_layer = false;
-    fs::path path;  // From the top.
+    fs::path path;                                            // From the top.
+    std::optional<std::pair<std::string, mode_t>> held_back;  // Its name and mode, until something in it is exported.
   };
   struct Moved {
     std::string name;
@@ -202,7 +207,28 @@ class TreeExport {
         export_entry(level, name);
       } catch (const std::system_error& error) {
         save_for_another_boot();
+        export_held_back();
         notify({Kind::kFileLost, level.depth, static_cast<uint64_t>(error.code().value())}, as_view(name));
+      }
+    }
+  }
+
+  // The overlay has copied every folder above a changed file, even if that file is left out. For an entry of the
+  // present folder.
+  [[nodiscard]] bool may_only_lead_to_left_out(const fs::path& path, const struct stat& status) const {
+    struct stat given {};
+    return std::ranges::any_of(paths_left_out_,
+                               [&](const fs::path& each) { return scenario::is_within(each, top_path_ / path); }) &&
+           fstatat(given_top_.get(), path.c_str(), &given, AT_SYMLINK_NOFOLLOW) == 0 &&
+           std::tie(given.st_ino, given.st_mode, given.st_uid, given.st_gid, given.st_mtime) ==
+               std::tie(status.st_ino, status.st_mode, status.st_uid, status.st_gid, status.st_mtime) &&
+           !has_attributes(path.filename());
+  }
+
+  void export_held_back() {
+    for (Level& level : levels_) {
+      if (const auto folder = std::exchange(level.held_back, std::nullopt)) {
+        export_name(level.depth - 1, folder->first, folder->second);
       }
     }
   }
@@ -215,6 +241,12 @@ class TreeExport {
     }
     const std::string shown = level.depth == 0 ? name_beside_volumes(name) : name;
     const size_t path_size = level.prefix_size + name.size();
+    const fs::path path = level.path / name;
+    const bool is_held_back = level.only_changes && S_ISDIR(status.st_mode) && std::ranges::count(disks_, path) == 0 &&
+                              may_only_lead_to_left_out(path, status);
+    if (!is_held_back) {
+      export_held_back();
+    }
     if (S_ISREG(status.st_mode)) {
       export_file(level.depth, name, shown, status);
     } else if (S_ISLNK(status.st_mode)) {
@@ -225,18 +257,20 @@ class TreeExport {
       later_.push_back({unused_name(), status.st_mode, FileDescriptor::open(name, O_PATH)});
       export_name(level.depth, name, S_IFLNK | ACCESSPERMS, later_.back().name);
     } else {
-      export_name(level.depth, shown, status.st_mode);
+      if (!is_held_back) {
+        export_name(level.depth, shown, status.st_mode);
+      }
       FileDescriptor changes = level.is_in_upper_layer ? open_folder(changes_, name) : FileDescriptor();
       const bool has_only_changes =
           level.only_changes && (changes ? !was_moved(changes) : !level.is_in_upper_layer || errno == ENOENT);
-      const fs::path path = level.path / name;
       const bool only_changes = has_only_changes && std::ranges::count(disks_, path) == 0;
       Level below{only_changes ? changed_names(changes, path) : names_in(name),
                   level.depth + 1,
                   path_size + 1,
                   only_changes,
                   only_changes && changes,
-                  path};
+                  path,
+                  is_held_back ? std::optional(std::pair(shown, status.st_mode)) : std::nullopt};
       check_call(chdir(name.c_str()), "enter a folder");
       if (below.is_in_upper_layer) {
         changes_ = std::move(changes);
@@ -266,7 +300,9 @@ class TreeExport {
   }
 
   FileDescriptor top_;
-  FileDescriptor changes_;  // In the upper layer, the last level that has only changes.
+  fs::path top_path_;
+  FileDescriptor given_top_;  // In the lower layer, if that has it.
+  FileDescriptor changes_;    // In the upper layer, the last level that has only changes.
   std::set<std::pair<dev_t, ino_t>> left_out_;
   std::vector<fs::path> paths_left_out_;
   NamesByFolder links_;

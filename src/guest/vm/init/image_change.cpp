@@ -96,12 +96,6 @@ bool have_equal_bytes(const fs::path& one, const fs::path& other) {
   return pieces[0] == pieces[1];
 }
 
-// Asked for the size alone, the overlay counts its own marks too.
-bool has_attributes(const std::string& path) {
-  static std::array<char, XATTR_LIST_MAX> names;
-  return llistxattr(path.c_str(), names.data(), names.size()) > 0;
-}
-
 // As BootPlan::written_copies has it.
 uint64_t handle_of(const std::string& path) {
   struct {
@@ -267,6 +261,12 @@ class ImageChange {
 };
 
 }  // namespace
+
+// Asked for the size alone, the overlay counts its own marks too.
+bool has_attributes(const std::string& path) {
+  static std::array<char, XATTR_LIST_MAX> names;
+  return llistxattr(path.c_str(), names.data(), names.size()) > 0;
+}
 
 void change_image(const BootPlan& plan) try {
   // The walks hold each level's folders, and a guest chooses the depth.

@@ -49,6 +49,8 @@ void mount_own_disk();
 void with_overlay_on(const char* lower_tree, const std::function<void()>& use);
 // The inodes of those of the lower layer that have several names, and that the overlay has copied.
 std::set<ino_t> changed_linked_files();
+// Extended ones, for a path in the overlay.
+bool has_attributes(const std::string& path);
 void change_image(const BootPlan& plan);
 void write_kept_sectors(const scenario::Guest& guest);
 void export_files(const FileDescriptor& staging, const scenario::Guest& guest);
