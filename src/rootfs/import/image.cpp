@@ -55,6 +55,15 @@ const Entry* Image::find(const fs::path& path) const {
   return entry;
 }
 
+std::vector<std::string> Image::names_in(const Entry& folder) const {
+  const Index index(as_view(index_));
+  std::vector<std::string> names;
+  for (const Entry& entry : index.entries_in(folder)) {
+    names.emplace_back(index.name_of(entry));
+  }
+  return names;
+}
+
 std::string Image::target_of(const Entry* entry) const {
   return entry != nullptr && S_ISLNK(entry->mode) ? std::string(Index(as_view(index_)).target_of(*entry)) : "";
 }

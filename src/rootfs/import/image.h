@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "rootfs/import/cache.h"
 #include "rootfs/import/config.h"
@@ -28,6 +29,8 @@ class Image {
   [[nodiscard]] Place resolve(const std::filesystem::path& path) const;
   // For a path with no dots. It follows no link, and gives null if nothing is there.
   [[nodiscard]] const Entry* find(const std::filesystem::path& path) const;
+  // None unless it is a folder.
+  [[nodiscard]] std::vector<std::string> names_in(const Entry& folder) const;
   // Empty unless it is a link.
   [[nodiscard]] std::string target_of(const Entry* entry) const;
   // Up to `most` bytes of a regular file.

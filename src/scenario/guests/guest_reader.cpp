@@ -9,6 +9,7 @@
 #include "scenario/guests/container_reader.h"
 #include "scenario/guests/cpu_reader.h"
 #include "scenario/guests/disk_reader.h"
+#include "scenario/guests/disk_room.h"
 #include "scenario/guests/kept_paths.h"
 #include "scenario/guests/members.h"
 #include "scenario/guests/name_reader.h"
@@ -301,6 +302,7 @@ void read_guests(const Field& guests, const Topology& topology, const LinkPatch&
       guest.keep = read_keep(field, guest);
       if (guest.kind == GuestKind::kVm) {
         read_vm_settings(field, epoch_seconds, guest);
+        require_room_on_further_disks(field, guest, bundle);
       } else {
         read_process_guest_settings(field, guest);
       }

@@ -4,7 +4,7 @@ import tarfile
 
 import pytest
 
-from support.images import busybox_image, file, folder, link, member
+from support.images import busybox_image, file, folder, hard_link, link, member
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 both_kinds = pytest.mark.parametrize("kind", ["process", "vm"])
@@ -155,3 +155,31 @@ def test_an_emptied_disk_joins_no_new_folder_to_an_old_second_place(simclock):
 def test_a_sent_file_in_the_way_of_a_mount_is_refused(simclock, name, source, mount, complaint):
     send(simclock, "data/log")
     assert complaint in refusal_of(simclock, scenario_of(":", files={name: source}, mounts=mount))
+
+
+@both_kinds
+def test_the_results_have_no_folder_that_only_leads_to_a_volume(simclock, kind):
+    mounts = {f"/work/{way}/in/data": {"volume": way} for way in ["plain", "used", "closed"]}
+    script = "for way in *; do echo 1 >$way/in/data/log; done; echo 2 >used/in/note; chmod 700 closed/in"
+    keys = {"image": busybox_image(simclock), "workdir": "/work", "mounts": mounts}
+    top = simclock.run(scenario_of(script, kind=kind, **keys)).files("a")
+    found = sorted(str(path.relative_to(top)) for path in top.rglob("*"))
+    volumes = [f"simclock-volume.{way}{below}" for way in ["closed", "plain", "used"] for below in ["", "/log"]]
+    assert found == ["closed", "closed/in", *volumes, "used", "used/in", "used/in/note"]
+
+
+def test_what_cannot_fit_on_a_vms_further_disk_is_refused(simclock):
+    """Each part has 33 MiB, and the disk 128."""
+    part = bytes(33 << 20)
+    send(simclock, "sent/in/part")
+    (simclock.folder / "sent/in/part").write_bytes(part)
+    image = busybox_image(simclock, folder("seed"), file("seed/part", part), hard_link("seed/twin", "seed/part"))
+    mounts = {"/work/data/a": "sent", "/work/data/b": {"from_image": "/seed"}, "/work/elsewhere": "sent"}
+    disks = {"data": {"at": "/work/data", "size": "128MiB"}, "inner": {"at": "/work/data/inner"}}
+    files = {"data/c": "sent", "data/inner/d": "sent"}
+    keys = {"image": image, "workdir": "/work", "mounts": mounts, "disks": disks, "files": files}
+    simclock("check", simclock.scenario_file(scenario_of(":", kind="vm", **keys)))
+    files["data/e"] = "sent/in/part"
+    simclock("check", simclock.scenario_file(scenario_of(":", **keys)))
+    refusal = refusal_of(simclock, scenario_of(":", kind="vm", **keys))
+    assert "disks.data: " in refusal and f"their {4 * len(part)} bytes do not fit in its `size`" in refusal
