@@ -28,10 +28,11 @@ class ScenarioDraw {
  public:
   explicit ScenarioDraw(Random& random)
       : random_(random),
-        duration_(any_of<Duration>(random, {700ms, 1500ms, 1500ms, 6s})),
+        is_mostly_idle_(random.chance(0.4)),
+        duration_(is_mostly_idle_ ? 20s : any_of<Duration>(random, {700ms, 1500ms, 1500ms, 6s})),
         routers_(1 + random.below(6)),
         guests_(2 + random.below(any_of(random, {3, 8, 15}))),
-        most_sends_(any_of(random, {1, 4, 64})),
+        most_sends_(any_of(random, {1, 4, is_mostly_idle_ ? 16 : 64})),
         is_a_data_centre_(random.chance(0.3)),
         are_guests_at_the_ends_(random.chance(0.3)) {
     for (uint64_t kinds = 1 + random.below(3); kinds > 0; --kinds) {
@@ -43,12 +44,12 @@ class ScenarioDraw {
   Json draw() {
     Json scenario{{"duration", text_of(duration_)},
                   {"seed", random_.below(1'000'000)},
-                  {"window", any_of<const char*>(random_, {"0", "0", "0", "0", "1ms", "10ms"})},
+                  {"window", is_mostly_idle_ ? "0" : any_of(random_, {"0", "0", "1ms", "10ms"})},
                   {"end_early", random_.chance(0.5)},
                   {"network", draw_network()},
                   {"events", Json::array()}};
     for (uint64_t each = 0; each < guests_; ++each) {
-      scenario["guests"][guest(each)] = draw_guest();
+      scenario["guests"][guest(each)] = draw_guest(!is_mostly_idle_ || each == guests_ - 1);
     }
     for (uint64_t events = any_of(random_, {0, 3, 12, 40}); events > 0; --events) {
       scenario["events"].push_back(draw_event());
@@ -69,7 +70,7 @@ class ScenarioDraw {
     if (routers_ > 2 && random_.chance(0.2)) {
       add_link(network, 0, routers_ - 1);
     }
-    if (routers_ > 1 && random_.chance(is_a_line ? 0.7 : 0.2)) {
+    if (!is_mostly_idle_ && routers_ > 1 && random_.chance(is_a_line ? 0.7 : 0.2)) {
       network["background"] = {{{"between", {router(0), router(routers_ - 1)}}, {"rate", "2Mbps"}}};
       has_background_ = true;
       // Only many packets show when the background met a change.
@@ -88,16 +89,17 @@ class ScenarioDraw {
          {"jitter", any_of(random_, {"0", "0", "0", "300us"})}});
   }
 
-  Json draw_guest() {
+  Json draw_guest(bool prints) {
     const auto number = [](Duration time) { return std::to_string(time.count()); };
-    return {
-        {"at", router(random_.chance(0.4)       ? 0
-                      : are_guests_at_the_ends_ ? routers_ - 1
-                                                : random_.below(routers_))},
-        {"access", {{"latency", any_of(random_, {"200us", "200us", "1ms"})}}},
-        {"run",
-         {"true", number(duration_ / std::min(most_sends_, any_of(random_, {1, 4, 16, 64}))), number(duration_ / 16),
-          number(random_.chance(0.5) ? duration_ : part_of_the_run()), random_.chance(0.03) ? "1" : "0"}}};
+    return {{"at", router(random_.chance(0.4)       ? 0
+                          : are_guests_at_the_ends_ ? routers_ - 1
+                                                    : random_.below(routers_))},
+            {"access", {{"latency", any_of(random_, {"200us", "200us", "1ms"})}}},
+            {"run",
+             {"true", number(duration_ / std::min(most_sends_, any_of(random_, {1, 4, 16, 64}))),
+              number(prints ? duration_ / 16 : 1000h),
+              number(is_mostly_idle_ || random_.chance(0.5) ? duration_ : part_of_the_run()),
+              random_.chance(0.03) ? "1" : "0"}}};
   }
 
   Json draw_event() {
@@ -105,7 +107,7 @@ class ScenarioDraw {
     Json event{{"at", text_of(part_of_the_run())}};
     if (random_.chance(0.8)) {
       Json by = {guest(random_.below(guests_ - 1))};
-      if (random_.chance(0.3)) {
+      if (is_mostly_idle_ || random_.chance(0.3)) {
         by.push_back(guest(guests_ - 1));
       }
       event = {{"when", {{"printed", fmt::format("line {}[.]", random_.below(12))}, {"by", by}}},
@@ -131,6 +133,7 @@ class ScenarioDraw {
   }
 
   Random& random_;
+  bool is_mostly_idle_;  // So that whole intervals are skipped.
   Duration duration_;
   uint64_t routers_;
   uint64_t guests_;
