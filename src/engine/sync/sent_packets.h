@@ -32,6 +32,10 @@ class SentPackets {
     }
   }
 
+  // A restored worker no longer knows what it had sent. The others had all of that when they left the checkpoint, but
+  // one that has not been restored may still show an outlook from before.
+  void add_all_before(Instant checkpoint) { sent_until_ = std::max(sent_until_, checkpoint + 1ns); }
+
   // A cue may wake guests or ports anywhere from `due` on. Their workers may not have heard of that yet.
   void add_news(Instant due) { distant_.emplace(due, due); }
 
