@@ -43,6 +43,7 @@ This page is written by tools/index-journal.
 - [What bulk traffic costs a relay](decisions/cluster/relaying-bulk-traffic.md)
 - [Repeating only what was lost](decisions/cluster/replaying-a-lost-host.md)
 - [Runs that share hosts' memory and disks](decisions/cluster/sharing-room.md)
+- [Slow is not silent](decisions/cluster/slow-is-not-silent.md)
 - [Telling a hang from a slow step](decisions/cluster/stalls.md)
 - [The time for which the clock stands still](decisions/cluster/standstills.md)
 - [Ten times the lab, and a large store, on real hosts](decisions/cluster/ten-times-on-real-hosts.md)
@@ -321,6 +322,7 @@ This page is written by tools/index-journal.
 - [A staggered restart ended a detached run](bugs/cluster/bug-a-staggered-restart-ended-a-detached-run.md)
 - [A disk that stalled in a join failed a `resume`](bugs/cluster/bug-a-stall-in-a-join-failed-resume.md)
 - [A state was refused once its cluster file had moved](bugs/cluster/bug-a-state-was-refused-once-its-cluster-file-had-moved.md)
+- [A state's damaged summary refused the run](bugs/cluster/bug-a-states-damaged-summary-refused-the-run.md)
 - [A stopped run on one host was refused after a restart](bugs/cluster/bug-a-stopped-run-on-one-host-was-refused-after-a-restart.md)
 - [A summary was saved past the end](bugs/cluster/bug-a-summary-was-saved-past-the-end.md)
 - [A swap with a drained host lost an address](bugs/cluster/bug-a-swap-with-a-drained-host-lost-an-address.md)
@@ -330,6 +332,7 @@ This page is written by tools/index-journal.
 - [A wiped host's copy still counted](bugs/cluster/bug-a-wiped-hosts-copy-still-counted.md)
 - [Records that were never saved bound the epochs after them](bugs/cluster/bug-abandoned-ending-becomes-the-result.md)
 - [`hosts add` of a host behind a firewall never returned](bugs/cluster/bug-adding-a-cut-off-host-never-returned.md)
+- [An agent aborted when it was short of threads](bugs/cluster/bug-agent-aborted-when-short-of-threads.md)
 - [An agent aborted when a real-time signal killed its worker](bugs/cluster/bug-agent-aborts-on-a-real-time-signal.md)
 - [`resume` made two hosts of an agent that was listed twice](bugs/cluster/bug-agent-listed-twice.md)
 - [A local agent made a moved results folder again](bugs/cluster/bug-agent-made-a-moved-folder-again.md)
@@ -396,6 +399,7 @@ This page is written by tools/index-journal.
 - [Guests were moved for room that nobody lacked, or on one look](bugs/cluster/bug-guests-were-moved-for-nothing.md)
 - [A crash while a host was replaced could cost a majority](bugs/cluster/bug-half-replaced-host-costs-a-majority.md)
 - [`resume` and `collect` changed files that were hard links of results](bugs/cluster/bug-hard-links-changed-with-results.md)
+- [A sparse file's holes travelled as zeros](bugs/cluster/bug-holes-travelled-as-zeros.md)
 - [Ordinary settings of a host's memory failed a run, and the message blamed others](bugs/cluster/bug-hosts-address-settings-were-refused.md)
 - [Hosts whose CPUs or decoders differed shared a run unseen](bugs/cluster/bug-hosts-whose-cpus-differ.md)
 - [Hosts with different instruction sets counted as one kind](bugs/cluster/bug-hosts-with-other-instructions-were-one-kind.md)
@@ -432,6 +436,7 @@ This page is written by tools/index-journal.
 - [Damage between a worker's write and the agent's checksum was committed as sound](bugs/cluster/bug-pack-damaged-before-its-checksum.md)
 - [What `collect` showed of partly lost records lacked the last packets](bugs/cluster/bug-partial-collect-lacks-packets.md)
 - [`peak_memory_bytes` left out whole guests](bugs/cluster/bug-peak-memory-left-out-guests.md)
+- [A quota was taken for a worker's death](bugs/cluster/bug-quota-was-a-workers-death.md)
 - [`no majority` hid why the hosts could not join](bugs/cluster/bug-reason-hid-why-hosts-were-refused.md)
 - [A recovery named hosts twice, and members as lost](bugs/cluster/bug-recovery-named-members-as-lost.md)
 - [A repair that had no room to mend a log hung the run](bugs/cluster/bug-repair-without-room-to-mend-hung.md)
@@ -455,6 +460,11 @@ This page is written by tools/index-journal.
 - [SIGTERM waited for a deposed coordinator](bugs/cluster/bug-sigterm-waited-for-a-deposed-coordinator.md)
 - [A silent host slowed `resume`, and a cut failed it](bugs/cluster/bug-silent-host-slowed-or-failed-resume.md)
 - [The clock ran on past a silent host without guests](bugs/cluster/bug-silent-host-without-guests.md)
+- [A slow copy was taken for a stall in saving](bugs/cluster/bug-slow-copy-was-a-stall-in-saving.md)
+- [A file that compressed well made sound hosts unfit](bugs/cluster/bug-slow-disk-at-the-start-made-hosts-unfit.md)
+- [A state that took over a minute to fetch was refused](bugs/cluster/bug-slow-state-was-refused.md)
+- [A slow uplink made sound hosts unfit](bugs/cluster/bug-slow-uplink-made-hosts-unfit.md)
+- [Small files crossed the network sixty times](bugs/cluster/bug-small-files-crossed-the-network-sixty-times.md)
 - [Scattered copies of up to 8 KiB were too cheap](bugs/cluster/bug-some-memory-work-is-too-cheap.md)
 - [A stalled tunnel, or `localhost` in a cluster file, hung a run](bugs/cluster/bug-stalled-tunnel-hung-a-run.md)
 - [One host whose workers always stalled held the run for ever longer](bugs/cluster/bug-stalling-host-held-the-run.md)
@@ -489,6 +499,7 @@ This page is written by tools/index-journal.
 - [A replay was over before it began](bugs/engine/bug-a-replay-was-over-before-it-began.md)
 - [A skip let a worker pass its horizon](bugs/engine/bug-a-skip-raised-a-stale-booking.md)
 - [A skip stopped a run before its `--until`](bugs/engine/bug-a-skip-stopped-a-run-before-its-instant.md)
+- [A stand-in forgot what it had sent](bugs/engine/bug-a-stand-in-forgot-what-it-had-sent.md)
 - [A run that starts on busy cores stays narrow](bugs/engine/bug-a-start-on-busy-cores-stays-narrow.md)
 - [A survivor kept a lost host's link after the replay](bugs/engine/bug-a-survivor-kept-a-lost-hosts-link.md)
 - [A `when` on a link with background traffic gave each plan its own digest](bugs/engine/bug-a-when-beside-background-gave-each-plan-a-digest.md)
@@ -582,6 +593,7 @@ This page is written by tools/index-journal.
 - [A half-cached read gave only an error](bugs/files/bug-half-cached-read-gave-only-an-error.md)
 - [A folder that was handed on lost files, or kept stale ones](bugs/files/bug-handed-on-folder-lost-covered-files.md)
 - [A write that was held up landed in the folder that had replaced its own](bugs/files/bug-held-up-write-reached-the-next-folder.md)
+- [A huge sparse file of the scenario killed workers](bugs/files/bug-huge-sparse-file-killed-workers.md)
 - [A disk that hung on a sent file held up a run's start for a minute](bugs/files/bug-hung-join-held-up-the-start.md)
 - [A read or write that hung was never noticed](bugs/files/bug-hung-reads-unnoticed.md)
 - [Sequences that shared a descriptor got no read-ahead](bugs/files/bug-interleaved-reads-got-no-read-ahead.md)
@@ -1088,6 +1100,7 @@ This page is written by tools/index-journal.
 - [A metric skipped lines with an empty group or a CRLF](bugs/verdict/bug-metric-skipped-lines.md)
 - [An `Always` hid a `Sometimes` with the same message](bugs/verdict/bug-namesake-hid-a-sometimes.md)
 - [The new verdicts misjudged three cases](bugs/verdict/bug-new-verdicts-misjudged-three-cases.md)
+- [No warning told of a port that never opened](bugs/verdict/bug-no-warning-of-a-port-that-never-opened.md)
 - [Reports through a hard link were not heard](bugs/verdict/bug-reports-through-a-hard-link.md)
 - [Reports through a link were not heard](bugs/verdict/bug-reports-through-a-link-were-not-heard.md)
 - [Root kept the capabilities that it dropped](bugs/verdict/bug-root-kept-dropped-capabilities.md)
