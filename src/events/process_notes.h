@@ -46,6 +46,9 @@ struct StageNote {
   static std::optional<StageNote> parse(std::string_view note);
 };
 
+// A VM's warning. It stands for an UndoneNote that would have come after the records' end.
+inline constexpr std::string_view kUndoneAtTheEnd = "its files may lack changes that its disk did not have at the end";
+
 // That the guest's files may lack changes that a process had made, and that no program has replaced.
 struct UndoneNote {
   uint32_t process = 0;

@@ -17,7 +17,7 @@ class Career {
     bool has_lingered = false;  // It left something running, if only for a while.
     bool has_listened = false;
     bool has_met_an_event = false;
-    Instant done_at = kNever;  // By its first `done` line on standard output,
+    Instant done_at = kNever;  // By its last `done` line on standard output,
     Instant done_on_stderr_at = kNever;
 
     [[nodiscard]] bool runs() const { return stage == Stage::kBegun; }
@@ -39,6 +39,8 @@ class Career {
   // When its last life said that its report was complete, if that can be trusted. Otherwise kNever.
   [[nodiscard]] Instant done_at() const;
   [[nodiscard]] bool has_reported() const;
+  // That was part of its report.
+  [[nodiscard]] bool has_lost_a_change() const;
   // The first change to files, of any life, that is lost. It is kNever if an earlier release could only suspect some.
   [[nodiscard]] std::optional<Instant> undone() const { return undone_; }
 
@@ -59,7 +61,10 @@ class Career {
   std::optional<Instant> undone_;
   bool is_unready_ = false;
   bool is_in_doubt_ = false;
-  Duration last_failed_life_{};
+  // These are of the failures in a row that have put it in doubt.
+  Duration life_to_outlast_{};
+  Duration longest_failed_start_{};
+  bool has_listened_and_failed_ = false;
   bool is_single_mishap_ = false;  // Its last death does not look like a start that fails.
 };
 

@@ -196,7 +196,7 @@ std::string Hearing::explain_reporter(ProcessId id) const {
 std::optional<std::string> Hearing::find_undone(const scenario::Cast& cast) const {
   for (const ProcessId id : cast.reporters) {
     const Career career = career_of(id);
-    if (!career.undone() || *career.undone() > career.done_at()) {
+    if (!career.has_lost_a_change()) {
       continue;
     }
     return fmt::format(

@@ -100,14 +100,19 @@ std::set<GuestId> guests_with_reports(const scenario::Check& check, const scenar
 
 }  // namespace
 
-Judge::Judge(const scenario::Scenario& scenario, const std::filesystem::path& results, std::set<GuestId> finished)
-    : scenario_(scenario), run_(results), finished_(std::move(finished)), hearing_(run_, scenario) {}
+Judge::Judge(const scenario::Scenario& scenario, const std::filesystem::path& results, std::set<GuestId> finished,
+             std::set<GuestId> undone)
+    : scenario_(scenario),
+      run_(results),
+      finished_(std::move(finished)),
+      undone_(std::move(undone)),
+      hearing_(run_, scenario) {}
 
 Finding Judge::make(const scenario::Check& check) {
   const scenario::Cast cast = scenario::cast_of(check, scenario_.metrics, scenario_.guests);
   auto unheard = hearing_.find_unheard(cast);
   if (!unheard && check.kind == scenario::Check::Kind::kCommand) {
-    unheard = hearing_.find_undone(cast);
+    unheard = find_undone(cast);
   }
   switch (check.kind) {
     case scenario::Check::Kind::kMetric:
@@ -123,6 +128,17 @@ Finding Judge::make(const scenario::Check& check) {
     gap = find_stray_file(run_, scenario_, guests_with_reports(check, cast));
   }
   return gap ? inconclusive(*gap) : pending({check.command, check.folder, check.timeout.count()});
+}
+
+std::optional<std::string> Judge::find_undone(const scenario::Cast& cast) const {
+  for (const scenario::ProcessId reporter : cast.reporters) {
+    if (undone_.contains(reporter.guest)) {
+      return fmt::format(
+          "{}: {}. Have its clients sync their files, and end the faults of its disk before the run ends",
+          run_.name_of(reporter.guest), events::kUndoneAtTheEnd);
+    }
+  }
+  return hearing_.find_undone(cast);
 }
 
 std::optional<std::string> Judge::find_left_out_file(const scenario::Check& check) {

@@ -15,13 +15,15 @@ namespace simclock::verdict {
 // everything. It fails only if nothing that went unheard could have saved it, and is otherwise inconclusive.
 class Judge {
  public:
-  // `finished` is as for records::measure.
-  Judge(const scenario::Scenario& scenario, const std::filesystem::path& results, std::set<GuestId> finished);
+  // `finished` is as for records::measure, and `undone` has the guests that warned of events::kUndoneAtTheEnd.
+  Judge(const scenario::Scenario& scenario, const std::filesystem::path& results, std::set<GuestId> finished,
+        std::set<GuestId> undone);
 
   // It runs no command, but leaves it pending.
   Finding make(const scenario::Check& check);
 
  private:
+  [[nodiscard]] std::optional<std::string> find_undone(const scenario::Cast& cast) const;
   std::optional<std::string> find_left_out_file(const scenario::Check& check);
   Finding check_metric(const scenario::Check& check, const std::optional<std::string>& unheard);
   [[nodiscard]] Finding check_assertions(const scenario::Check& check, const std::optional<std::string>& unheard) const;
@@ -29,6 +31,7 @@ class Judge {
   const scenario::Scenario& scenario_;
   records::SavedRun run_;
   std::set<GuestId> finished_;
+  std::set<GuestId> undone_;
   Hearing hearing_;
   std::optional<records::Measurements> measured_;
   std::optional<std::map<GuestId, records::LeftOut>> left_out_;

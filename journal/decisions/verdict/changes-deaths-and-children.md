@@ -16,7 +16,7 @@ A process guest has three functions that change a file's bytes without a program
 
 A VM's kernel tells the worker of each write and each new name, with whether the file was clean before. At a power loss, an aborted journal or a failed write it tells what is unsaved, and `vm/authorship` turns that into the same notes.
 This lets no time pass. It is less exact than a process guest in one way: a failed write counts at once, although the page may stay cached to the end.
-If a VM's files have to be read by a second boot for any other reason, the records have ended, so the run fails if a reporter's change may be unsaved.
+If a VM's files have to be read by a second boot for any other reason, the records have ended, so its report [warns](../../bugs/verdict/bug-a-vms-second-boot-failed-the-run.md) if a reporter's change may be unsaved, and commands are inconclusive.
 
 The doubt is by file, and not by byte. A reporter's synced line is doubted if another process has kept the same file dirty ever since.
 
@@ -30,6 +30,15 @@ A reporter that exits with 0, and that its disk holds to the end, fails nothing 
 
 ## Two streams
 Asking for the `done` line on both streams would fail every sound client that has one. Standard error has no buffer unless a program gives it one, and then a sound and a failing run have the same records. So only a line on standard error needs more.
+
+A second try at buffers behind a `done` line failed too. It took twin Python clients with a buffer on standard error, of which one had read a wrong answer and held a complaint.
+
+| Option | Outcome |
+| --- | --- |
+| Tell them apart by their system calls | Both traces had 309 lines. They differed only in the answer's byte and by 264 ns of computing. So no rule about calls or output can pass one and doubt the other. |
+| Give reporters a terminal | Tried outside simclock. The complaint stayed in its buffer, and programs print differently to a terminal. |
+| Search a killed process's memory for the metric's pattern | Tried outside simclock. A sound client that had printed nothing held the word nine times, from its own source. |
+| Doubt every life that is cut short | Not built. It is sound, but no client that runs until a `stop` or starts again could pass, and `done` exists for those. |
 
 ## Servers
 | Option | Outcome |

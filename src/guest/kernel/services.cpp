@@ -225,7 +225,9 @@ bool Services::signal_all(int signal) {
   for (size_t process = 0; process < services_.size(); ++process) {
     if (services_[process].lives() && is_run(process)) {
       services_[process].signals_sent[signal] = kNever;
-      services_[process].signals_felt += signal == SIGSTOP ? 0 : 1;
+      if (signal != SIGSTOP) {
+        services_[process].signals_felt.insert(signal);
+      }
       has_hit |= !services_[process].is_crashed;
       init_.signal(process, signal);
     }
@@ -246,9 +248,8 @@ void Services::on_signal_survived(size_t process, int signal) {
 }
 
 void Services::on_signal_ignored(size_t process, int signal) {
-  if (services_[process].signals_sent.erase(signal) > 0 && signal != SIGSTOP) {
-    --services_[process].signals_felt;
-  }
+  services_[process].signals_sent.erase(signal);
+  services_[process].signals_felt.extract(signal);
 }
 
 void Services::on_signal_spent(size_t process, int signal) {
@@ -261,11 +262,11 @@ void Services::on_signal_from_another(size_t process, int signal) {
   services_[process].signals_from_others.set(signal);
 }
 
-void Services::on_child_killed(size_t process, int signal) {
+void Services::on_child_killed(size_t process, int signal, bool is_own) {
   Service& service = services_[process];
   const bool is_scripted =
       signal == SIGPIPE || (std::ranges::count(kSignalsOfScripts, signal) > 0 && !service.signals_from_others[signal]);
-  if (!is_scripted && !service.is_family_killed && is_program(process) &&
+  if ((is_own || !is_scripted) && !service.is_family_killed && is_program(process) &&
       !std::exchange(service.has_lost_a_child, true)) {
     note_stage(process, Stage::kChildKilled);
   }
@@ -480,7 +481,7 @@ Stage Services::stage_at_exit(size_t process) const {
   if (!is_as_expected) {
     return Stage::kFailed;
   }
-  if (service.signals_felt > 0) {
+  if (!service.signals_felt.empty()) {
     return Stage::kSignalled;
   }
   // A crash that came after its death may have killed what it had left running.
@@ -524,7 +525,11 @@ void Services::on_death(size_t process, int status) {
     service.restarts.last_own_failure = status;
   }
   if (!service.told_to_stop) {
-    note_stage(process, service.signals_from_others.any() ? Stage::kStruck : Stage::kDied);
+    // A signal such as one that reloads its settings does not explain a later failure.
+    const auto has_come = [&](int signal) { return service.signals_from_others[signal]; };
+    const bool is_struck =
+        has_come(fatal_signal(status)) || has_come(SIGKILL) || std::ranges::any_of(kRequestsToLeave, has_come);
+    note_stage(process, is_struck ? Stage::kStruck : Stage::kDied);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -80,8 +81,8 @@ class Services {
   // It, or something that it has started, has not ignored a signal from another of the scenario's processes.
   void on_signal_from_another(size_t process, int signal);
   // Something that it has started in its present life dies of a signal. None of its family has sent that, but for the
-  // victim to itself alone.
-  void on_child_killed(size_t process, int signal);
+  // victim to itself alone. `is_own` says that it has done so, or for SIGPIPE that it wrote to a broken TCP connection.
+  void on_child_killed(size_t process, int signal, bool is_own);
   // See events::UndoneNote.
   void on_changes_lost(const guest::Authors& authors);
   // To a file or a folder of a file system in memory.
@@ -137,7 +138,7 @@ class Services {
     bool is_kept_down = false;              // Until the end of a crash.
     bool is_recalled = false;               // The crash has ended before it had died.
     std::map<int, Instant> signals_sent;    // By events, with until when each may be the cause of its end.
-    int signals_felt = 0;                   // Those of them that it did not ignore, and that did not just stop it.
+    std::multiset<int> signals_felt;        // Those of them that it did not ignore, and that did not just stop it.
     std::bitset<NSIG> signals_from_others;  // See on_signal_from_another.
     Death death;
     std::optional<int> failure_to_tell;  // The last, under `expect: warn`.

@@ -272,8 +272,10 @@ void Supervisor::on_signal_spent(int pid, int signal) {
 }
 
 void Supervisor::on_signal_sent(uint32_t origin, Process& target, int signal, bool is_to_itself) {
-  if (origin == target.origin) {
-    target.signals_from_kin |= is_to_itself ? 0 : signal_bit(signal);
+  if (is_to_itself) {
+    target.own_signals |= signal == SIGPIPE ? 0 : signal_bit(signal);
+  } else if (origin == target.origin) {
+    target.signals_from_kin |= signal_bit(signal);
   } else if (powered_ && !target.exit_status && !is_of_earlier_life(target) && !goes_unfelt(target, signal)) {
     services_.on_signal_from_another(target.origin, signal);
   }
@@ -287,7 +289,8 @@ void Supervisor::on_death(const Process& process, int status) {
     services_.on_death(own->second, status);
   } else if (WIFSIGNALED(status) && (process.signals_from_kin & signal_bit(WTERMSIG(status))) == 0 &&
              !is_of_earlier_life(process)) {
-    services_.on_child_killed(process.origin, WTERMSIG(status));
+    services_.on_child_killed(process.origin, WTERMSIG(status),
+                              (process.own_signals & signal_bit(WTERMSIG(status))) != 0);
   }
 }
 

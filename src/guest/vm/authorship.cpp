@@ -45,9 +45,7 @@ guest::Authors Authorship::take(const simclock_change& change, std::optional<uin
       lost = take_from(disk.unsaved, change.inode);
       break;
     case SIMCLOCK_FILE_DAMAGED:
-      if (const File file = take_from(disk.files, change.inode); file.generation == change.generation) {
-        lost = file.authors;
-      }
+      lost = damage_file(change.disk, change.inode, change.generation);
       break;
     default:
       break;
@@ -58,6 +56,19 @@ guest::Authors Authorship::take(const simclock_change& change, std::optional<uin
     for (const auto& [transaction, authors] : std::exchange(disk.in_journal, {})) {
       lost.add(authors);
     }
+  }
+  return lost;
+}
+
+guest::Authors Authorship::damage_file(uint32_t disk, uint32_t inode, uint32_t generation) {
+  const File file = take_from(disks_[disk].files, inode);
+  return file.generation == generation ? file.authors : guest::Authors{};
+}
+
+guest::Authors Authorship::damage_any_file(uint32_t disk) {
+  guest::Authors lost;
+  for (const auto& [inode, file] : std::exchange(disks_[disk].files, {})) {
+    lost.add(file.authors);
   }
   return lost;
 }

@@ -13,6 +13,8 @@ class Authorship {
  public:
   // `author` is the process of the change's family, if a check may rest on that. These give whose changes are lost.
   guest::Authors take(const simclock_change& change, std::optional<uint32_t> author, Instant now);
+  guest::Authors damage_file(uint32_t disk, uint32_t inode, uint32_t generation);
+  guest::Authors damage_any_file(uint32_t disk);
   guest::Authors empty_disk(uint32_t disk);
   // For a kernel that has ended without saying what it had saved.
   [[nodiscard]] bool may_have_unsaved() const;

@@ -107,12 +107,12 @@ void Board::cut_power() {
   serve();
 }
 
-std::string Board::tear_writes(Instant at, const guest::Tear& tear) {
+TornFiles Board::tear_writes(Instant at, const guest::Tear& tear) {
   torn_files_.emplace(guest::world().scenario().guests[id_], disks_.store().file(), tear,
                       disks_.store().lose_power(tear, at));
   kernel_->reply({.kind = SIMCLOCK_POWER_LOST});
   serve();
-  return torn_files_->take_kept_sectors();
+  return std::move(*torn_files_);
 }
 
 void Board::save(ByteSink& image) {
@@ -328,7 +328,7 @@ void Board::serve() {
         listener_.on_death(static_cast<int>(request.time), load<int32_t>(payload.data()));
         break;
       case SIMCLOCK_CHILD_KILLED:
-        listener_.on_child_killed(static_cast<int>(request.time), payload.front());
+        listener_.on_child_killed(static_cast<int>(request.time), payload[0], payload[1] != 0);
         break;
       case SIMCLOCK_STRUCK:
         listener_.on_struck(static_cast<int>(request.time), payload.front());

@@ -33,7 +33,7 @@ class Board {
     virtual void on_family_ended(int pid) = 0;
     virtual void on_signal_spent(int pid, int signal) = 0;
     virtual void on_death(int pid, int status) = 0;
-    virtual void on_child_killed(int family, int signal) = 0;
+    virtual void on_child_killed(int family, int signal, bool is_own) = 0;
     virtual void on_struck(int family, int signal) = 0;
     virtual void on_listening(int family) = 0;
     virtual void on_change(const simclock_change& change) = 0;
@@ -90,8 +90,8 @@ class Board {
 
   // The kernel tells what it has not saved, and gets no further.
   void cut_power();
-  // May follow that, to tear what was not synced. Returns the sectors that are yet to be put into their files.
-  std::string tear_writes(Instant at, const guest::Tear& tear);
+  // May follow that, to tear what was not synced.
+  TornFiles tear_writes(Instant at, const guest::Tear& tear);
 
   // For a kernel that was booted only for this: gives init an order, and runs on until
   // `is_done`, or hours have passed. From now on its programs are held, its disk is sound and quick, and it sends

@@ -64,8 +64,9 @@ void DiskFaults::follow(const devices::Retiming& retiming) {
   }
 }
 
-kernel::FileRanges DiskFaults::tear(const std::optional<guest::Tear>& tear, Instant at) {
-  kernel::FileRanges saved, kept;
+TornSectors DiskFaults::tear(const std::optional<guest::Tear>& tear, Instant at) {
+  kernel::FileRanges saved;
+  TornSectors torn;
   for (const Write& write : boost::adaptors::reverse(writes_)) {
     if (write.saved_at < at) {
       saved += write.sectors;
@@ -78,10 +79,14 @@ kernel::FileRanges DiskFaults::tear(const std::optional<guest::Tear>& tear, Inst
       for (uint64_t sector = part.lower(); sector < part.upper(); ++sector) {
         const auto now = MutableByteView(bytes).subspan((sector - part.lower()) * kSector, kSector);
         const ByteView before = ByteView(earlier).subspan((sector - part.lower()) * kSector, kSector);
-        if (!tear || !tear->keeps(sector)) {
+        if (std::ranges::equal(before, now)) {  // A request that is still queued has changed nothing yet.
+          continue;
+        }
+        if (tear && tear->keeps(sector)) {
+          torn.kept += FileRange(sector, sector + 1);
+        } else {
+          torn.undone += FileRange(sector, sector + 1);
           std::ranges::copy(before, now.begin());
-        } else if (!std::ranges::equal(before, now)) {  // A request that is still queued has changed nothing yet.
-          kept += FileRange(sector, sector + 1);
         }
       }
       disk_.write(part.lower(), bytes);
@@ -89,7 +94,7 @@ kernel::FileRanges DiskFaults::tear(const std::optional<guest::Tear>& tear, Inst
   }
   writes_.clear();
   earlier_.blocks().clear(kernel::kAllBlocks);
-  return kept;
+  return torn;
 }
 
 void DiskFaults::flip(uint64_t bit) {

@@ -10,6 +10,12 @@
 
 namespace simclock::vm {
 
+// Those whose unsaved writes had changed them.
+struct TornSectors {
+  kernel::FileRanges kept;
+  kernel::FileRanges undone;
+};
+
 // Tears the unsynced writes to one of a VM's disks, and flips its bits. Unless that is raw, it tears only the contents
 // of files: ext4 counts on the disk's flushes for the rest, and has checksums for what is in its journal.
 class DiskFaults {
@@ -27,9 +33,8 @@ class DiskFaults {
   void note_flush(Instant now, Instant answered);
   void follow(const devices::Retiming& retiming);
 
-  // Undoes the unsaved sectors that a power loss does not keep, and returns those that it does. With no tear it keeps
-  // none.
-  kernel::FileRanges tear(const std::optional<guest::Tear>& tear, Instant at);
+  // Undoes the unsaved sectors that a power loss does not keep. With no tear it keeps none.
+  TornSectors tear(const std::optional<guest::Tear>& tear, Instant at);
 
   // `bit` is counted from the start of the first disk.
   void flip(uint64_t bit);

@@ -65,12 +65,13 @@ void DiskStore::empty(size_t disk) {
   are_blank_[disk] = 1;
 }
 
-kernel::FileRanges DiskStore::lose_power(const guest::Tear& tear, Instant at) {
-  kernel::FileRanges kept;
+std::vector<TornSectors> DiskStore::lose_power(const guest::Tear& tear, Instant at) {
+  std::vector<TornSectors> torn;
+  torn.reserve(faults_.size());
   for (size_t disk = 0; disk < faults_.size(); ++disk) {
-    kept += faults_[disk].tear(is_torn(guest(), disk) ? std::optional(tear) : std::nullopt, at);
+    torn.push_back(faults_[disk].tear(is_torn(guest(), disk) ? std::optional(tear) : std::nullopt, at));
   }
-  return kept;
+  return torn;
 }
 
 void DiskStore::flip(uint64_t bit) {

@@ -26,8 +26,8 @@ class DiskStore {
 
   // While the power is off.
   void empty(size_t disk);
-  // Undoes the unsaved writes that a power loss does not keep, and returns the sectors that it tore and kept.
-  kernel::FileRanges lose_power(const guest::Tear& tear, Instant at);
+  // Undoes the unsaved writes that a power loss does not keep. The result is by disk.
+  std::vector<TornSectors> lose_power(const guest::Tear& tear, Instant at);
   // `bit` is counted from the start of the file.
   void flip(uint64_t bit);
 

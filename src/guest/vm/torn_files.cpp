@@ -22,8 +22,14 @@ void TornFiles::on_report(const simclock_request& request, ByteView payload) {
 
 void TornFiles::add_extent(uint64_t first_sector, const simclock_sectors& place) {
   extents_.emplace(first_sector, place);
+  TornSectors& torn = on_disks_.at(file_.disk);
+  const kernel::FileRange sectors(place.first, place.first + place.count);
+  if (boost::icl::intersects(torn.undone, sectors)) {
+    torn.undone -= sectors;
+    damaged_.push_back(file_);
+  }
   if (file_.is_committed == 0) {
-    for (const kernel::FileRange& part : kernel::parts_in(kept_on_disk_, {place.first, place.first + place.count})) {
+    for (const kernel::FileRange& part : kernel::parts_in(torn.kept, sectors)) {
       keep(first_sector + (part.lower() - place.first), disk_.read(part.lower(), part.upper()));
     }
   }

@@ -123,12 +123,10 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
         board_->finish(now_);
       });
     }
+    if (has_lost_changes_unnoted_ || (!intake.has_all() && !is_synced_ && authorship_.may_have_unsaved())) {
+      report_.warnings.emplace_back(events::kUndoneAtTheEnd);
+    }
     if (!intake.has_all()) {
-      // The records have ended, so no check can learn of it.
-      if (is_read_by_a_command() && (has_lost_changes_unnoted_ || (!is_synced_ && authorship_.may_have_unsaved()))) {
-        report_.unmet_expectations.emplace_back(
-            "its files had to be read from its disk, which may lack changes that a check's command needs");
-      }
       attempt_export(intake, [&] {
         power_on(spec(), BootPurpose::kExport);
         board_->boot_until(kStart - guest::kUptimeAtStart);
@@ -159,12 +157,6 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
   };
 
   [[nodiscard]] bool is_charged_for_computing() const { return spec().cpu.model == scenario::Cpu::Model::kModelled; }
-  [[nodiscard]] bool is_read_by_a_command() const {
-    return std::ranges::any_of(guest::world().scenario().checks, [this](const scenario::Check& check) {
-      return check.kind == scenario::Check::Kind::kCommand &&
-             (check.from.empty() || std::ranges::count(check.from, id_) > 0);
-    });
-  }
   [[nodiscard]] bool has_packet_to_take() const { return !ring_.empty() && board_->takes_packets(); }
   [[nodiscard]] bool has_order_to_give() const { return !orders_.empty() && unobeyed_ < SIMCLOCK_MAX_ORDERS; }
   [[nodiscard]] bool has_open_orders() const { return !orders_.empty() || unobeyed_ > 0; }
@@ -330,9 +322,17 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
       return;
     }
     board_->add_counts_to(report_);
-    std::string kept_sectors = board_->tear_writes(now_, {guest::world().scenario().fault_seed, spec().name, now_});
+    TornFiles torn = board_->tear_writes(now_, {guest::world().scenario().fault_seed, spec().name, now_});
     board_.reset();
-    if (!kept_sectors.empty()) {
+    for (const simclock_last_file& file : torn.damaged()) {
+      services_.on_changes_lost(authorship_.damage_file(file.disk, file.inode, file.generation));
+    }
+    for (uint32_t disk = 0; disk < spec().disk_count(); ++disk) {
+      if (torn.has_damaged_others(disk)) {
+        services_.on_changes_lost(authorship_.damage_any_file(disk));
+      }
+    }
+    if (std::string kept_sectors = torn.take_kept_sectors(); !kept_sectors.empty()) {
       boot_for_chore(BootPurpose::kWriteKeptSectors, std::move(kept_sectors));
     }
   }
@@ -557,9 +557,9 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
     }
   }
 
-  void on_child_killed(int family, int signal) override {
+  void on_child_killed(int family, int signal, bool is_own) override {
     if (const auto process = present_process_of(family)) {
-      services_.on_child_killed(*process, signal);
+      services_.on_child_killed(*process, signal, is_own);
     }
   }
 

@@ -83,6 +83,13 @@ LIVES = {
     "is done on stderr, and runs on": ("echo over >&2; sleep 99", {}, [], RUNS, False),
     "is done on stderr, and is stopped": ("echo over >&2; sleep 99", {"stop": "3s"}, [], STOPPED, False),
     "is done on stderr, in a whole second life": ("sleep 2; echo over >&2", {}, [at(1, "crash", 1)], AGAIN, True),
+    "is continued twice in a pause": (
+        "sleep 5; echo over",
+        {},
+        [at(1, "pause", 2), signal(1.5, "CONT"), signal(2, "CONT")],
+        None,
+        True,
+    ),
     "leaves when it is continued": (
         "trap 'exit 0' CONT; sleep 2 & wait; sleep 3; echo over",
         {},
@@ -213,6 +220,25 @@ SERVERS = {
     "listens at each failing start": (LISTENS % 3.5, {"restart": "always"}, [], "had ended of itself"),
     "listens in its second failing start": (LISTENS % 6, {"restart": "always"}, [], "had ended of itself"),
     "fails after an event, and listens again": (LISTENS % 6, {"restart": "always"}, [at(5, "pause", 1)], None),
+    "fails slowly and quickly by turns": (
+        "rm lock && exit 1; touch lock; sleep 3.2; exit 1",
+        {"restart": "always"},
+        [],
+        "had ended of itself",
+    ),
+    "fails long after a reload": (
+        "echo $$ >pid; trap : HUP; sleep 5; exit 1",
+        {"restart": "always"},
+        [at(1, "exec", command="sh -c 'kill -HUP $(cat pid)'", expect="any")],
+        "had ended of itself",
+    ),
+    "is killed by an exec": (
+        "sleep 99 & echo $! >pid; wait $!",
+        {"restart": "always"},
+        [at(7, "exec", command="sh -c 'kill -KILL $(cat pid)'", expect="any")],
+        None,
+    ),
+    "gives up waiting, and then listens": (ONCE % "sleep 4; exit 1" + LISTENS % 99, {"restart": "always"}, [], None),
     "is back, and boots at the end": (
         ONCE % "sleep 1; exit 1" + "sleep 99",
         {"restart": "always"},
@@ -265,7 +291,7 @@ HISTORIES = {
     "is overwritten": (SYNCED + "echo bad 1<>history; echo over", [at(1, "kill")], UNDONE, UNDONE),
     "lacks its name": ("echo stale >new; sync; mv new history; echo over", [at(1, "kill")], UNDONE, UNDONE),
     "is a child's": ("echo stale | tee history >/dev/null; echo over", [at(1, "kill")], UNDONE, UNDONE),
-    "is followed by a log": (SYNCED + "echo over; echo bye >log", [at(1, "kill")], UNDONE, None),
+    "is written out at the exit": (SYNCED + "echo over; echo stale >>history", [at(1, "kill")], UNDONE, UNDONE),
     "is synced by another": (
         "echo fine >history; echo over",
         [at(1, "exec", command="sync"), at(2, "kill")],
@@ -345,6 +371,13 @@ def child(script):
     return "sh -c " + shlex.quote(script)
 
 
+def breaking(connection):
+    return "/usr/bin/python3 -BS -c " + shlex.quote(
+        "from socket import *; import signal; signal.signal(signal.SIGPIPE, signal.SIG_DFL); "
+        f"end = create_server(('127.0.0.1', 80)); c = {connection}; c.shutdown(SHUT_WR); c.send(b'.')"
+    )
+
+
 # The client's script, and whether it has lost a child before it exited, and before its `done` line.
 CHILDREN = {
     "aborts in a pipeline": (child("kill -ABRT $$") + " | tee log; echo over", True, True),
@@ -353,6 +386,17 @@ CHILDREN = {
     "is a grandchild": (child(child("kill -ILL $$") + "; true") + "; echo over", True, True),
     "is ended by a limit": (child("ulimit -f 0; echo stale >log") + "; echo over", True, True),
     "crashes after the report": ("echo over; " + child("kill -ABRT $$") + "; true", True, False),
+    "crashes between two rounds": ("echo over; " + child("kill -ABRT $$") + "; echo over", True, True),
+    **{
+        f"gives up by {name}": (child(f"kill -{name} $$") + " | cat; echo over", True, True) for name in ("TERM", "INT")
+    },
+    "writes to a broken connection": (
+        breaking("create_connection(end.getsockname())") + " | cat; echo over",
+        True,
+        True,
+    ),
+    "loses its reader's socket": (breaking("socketpair()[0]") + " | cat; echo over", False, False),
+    "passes SIGPIPE on": (child("kill -PIPE $$") + "; echo over", False, False),
     "finds nothing": ("grep stale /dev/null; echo over", False, False),
     "loses its reader": ("yes | head -1; echo over", False, False),
     "is killed by its script": ("sleep 9 & sleep 0.1; kill -KILL $!; wait; echo over", False, False),

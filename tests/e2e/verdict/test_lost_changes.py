@@ -71,6 +71,22 @@ def test_a_change_that_no_program_has_replaced_must_be_in_the_results(simclock, 
     assert finding(simclock, checked({"c": client}, *events, check=CHECK)).startswith(LACKS if is_lost else "passed")
 
 
+# What a client does after a `done` line, and whether that is part of its report.
+SEQUELS = {
+    "logs": ("echo bye >log; sleep 99", False),
+    "has another round": ("echo stale >>history; echo over; sleep 99", True),
+    "writes at its stop": ("trap 'echo stale >>history; exit 0' TERM; sleep 99 & wait", True),
+}
+
+
+@both_kinds
+@pytest.mark.parametrize("sequel", SEQUELS)
+def test_a_report_ends_with_the_exit_or_else_the_last_done_line(simclock, kind, sequel):
+    script, counts = SEQUELS[sequel]
+    client = shell(f"{SYNCED}echo over; {script}", kind=kind, done="^over$", stop="4s" if "stop" in sequel else "8s")
+    assert finding(simclock, checked({"c": client}, KILL, check=CHECK)).startswith(LACKS if counts else "passed")
+
+
 @both_kinds
 def test_disk_errors_take_a_change_with_no_kill(simclock, kind):
     """A VM's journal aborts, and a process guest's failed page leaves the cache."""
@@ -129,3 +145,48 @@ def test_each_kind_of_change_counts_until_it_is_synced(simclock, kind):
     checks = {name: CHECK | {"from": name} for name in guests}
     found = findings(simclock, checked(guests, event(2, kill=list(guests))) | {"checks": checks})
     assert [name for name in guests if found[name].startswith("passed") != name.endswith("synced")] == []
+
+
+OVERWRITES = {
+    "written-back": "os.pwrite(f, b'x' * 65536, 0)",
+    "direct": "m = mmap.mmap(-1, 65536); m.write(b'x' * 65536); os.write(os.open('h', os.O_WRONLY | os.O_DIRECT), m)",
+}
+
+
+@both_kinds
+def test_a_change_in_the_disks_write_cache_is_not_saved(simclock, kind):
+    start = f"{PRELUDE}; os.write(f, bytes(65536)); os.sync()"
+    guests = {
+        name + ending: {"run": ["/usr/bin/python3", "-BS", "-c", f"{start}; {change}; {last}"]}
+        for name, change in OVERWRITES.items()
+        for ending, last in (("-lost", ""), ("-synced", "os.sync()"))
+    }
+    guests["removed-lost"] = guests["direct-lost"]
+    guests["beside-synced"] = guests["direct-synced"]
+    guests = {name: each | {"kind": kind, "disk": {"crash": "torn"}} for name, each in guests.items()}
+    direct = "dd if=/dev/urandom of=store bs=64k count=1 conv=notrunc oflag=direct"
+    events = [
+        chore(2, "rm h") | {"exec": "removed-lost"},
+        chore(2, f"{direct}; sync; {direct}") | {"exec": "beside-synced"},
+        *(event(50 if name.startswith("written-back") else 3, kill=name) for name in guests),
+    ]
+    scenario = checked(guests, *events) | {
+        "duration": "51s",
+        "checks": {name: CHECK | {"from": name} for name in guests},
+    }
+    found = findings(simclock, scenario, out=simclock.folder / "out")
+    for name in guests:
+        is_whole = (simclock.folder / "out/guests" / name / "files/h").read_bytes().startswith(b"x" * 65536)
+        assert is_whole == found[name].startswith("passed") == name.endswith("synced"), name
+
+
+@pytest.mark.parametrize("sync", ["sync history", "touch new; sync ."], ids=["a failed write", "a second boot"])
+def test_a_change_that_a_vm_loses_after_the_end_makes_only_its_commands_inconclusive(simclock, sync):
+    """The sync's requests are under way at the end, and fail while the VM hands back its files."""
+    guests = {name: shell(SYNCED + "sleep 7; echo stale >>history", kind="vm") for name in "cd"}
+    fault = event(8, guest="c", set={"disk": {"errors": "100%", "latency": "2s"}})
+    scenario = checked(guests, chore(1, f"sleep 7.5; {sync}"), fault)
+    scenario["checks"] |= {name: CHECK | {"from": name} for name in guests}
+    found = findings(simclock, scenario)
+    assert found["c"].startswith("inconclusive: c: its files may lack changes")
+    assert found["d"].startswith("passed") and found["safe"].startswith("passed")

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/utf8.h"
+#include "events/process_notes.h"
 #include "records/analysis/event_account.h"
 #include "records/analysis/metrics.h"
 #include "records/analysis/summary.h"
@@ -30,12 +31,20 @@ std::string list_some(std::vector<std::string> items, const char* separator) {
 }
 
 // Six hundred guests of one program all have the same to say.
+std::string warning_of_undone(const scenario::Guest& guest) {
+  return fmt::format("{}: {}", guest.name, events::kUndoneAtTheEnd);
+}
+
 void add_guest_warnings(Summary& summary, const Outcome& outcome, const scenario::Scenario& scenario) {
   std::map<std::string, std::vector<std::string>> guests_by_warning;
   for (const auto& [id, report] : outcome.reports) {
     const scenario::Guest& guest = scenario.guests.at(id);
     for (const std::string& warning : report.warnings) {
-      guests_by_warning[warning].push_back(guest.name);
+      if (warning == events::kUndoneAtTheEnd) {
+        add_warning(summary, warning_of_undone(guest));  // A list might leave its name out.
+      } else {
+        guests_by_warning[warning].push_back(guest.name);
+      }
     }
   }
   for (const auto& [warning, guests] : guests_by_warning) {
@@ -185,6 +194,16 @@ void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::
     }
   }
   add_guest_warnings(summary, outcome, scenario);
+}
+
+std::set<GuestId> guests_undone_at_the_end(const Summary& summary, const scenario::Scenario& scenario) {
+  std::set<GuestId> guests;
+  for (GuestId id = 0; id < scenario.guests.size(); ++id) {
+    if (std::ranges::count(summary.warnings, warning_of_undone(scenario.guests[id])) > 0) {
+      guests.insert(id);
+    }
+  }
+  return guests;
 }
 
 void describe_metrics(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results) {

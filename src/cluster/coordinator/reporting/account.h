@@ -30,6 +30,8 @@ void describe_end(Summary& summary, Instant end);
 void describe_wall_time(Summary& summary, double wall_seconds);
 // Sets the status too. For when the outcome is committed and all its records are shown.
 void describe_outcome(Summary& summary, const Outcome& outcome, const scenario::Scenario& scenario);
+// See events::kUndoneAtTheEnd. The summary keeps these even once the outcome is gone.
+std::set<GuestId> guests_undone_at_the_end(const Summary& summary, const scenario::Scenario& scenario);
 // Both throw std::runtime_error if the records cannot be read. The first is only for a run that has ended: a figure
 // from part of one would mislead.
 void describe_metrics(Summary& summary, const scenario::Scenario& scenario, const std::filesystem::path& results);

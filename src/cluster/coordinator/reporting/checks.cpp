@@ -26,7 +26,8 @@ bool stands(const scenario::Check& check, const Summary& summary, const fs::path
 void describe_checks(Summary& summary, const scenario::Scenario& scenario, const fs::path& results) {
   std::map<std::string, verdict::Finding> checks;
   if (summary.ended && !scenario.checks.empty()) {
-    verdict::Judge judge(scenario, results, summary.finished_guests.value_or(std::set<GuestId>{}));
+    verdict::Judge judge(scenario, results, summary.finished_guests.value_or(std::set<GuestId>{}),
+                         guests_undone_at_the_end(summary, scenario));
     for (const scenario::Check& check : scenario.checks) {
       if (stands(check, summary, results)) {
         checks[check.name] = summary.checks.at(check.name);

@@ -62,7 +62,7 @@ inline SyscallResult end_failed_write(Thread& thread, File& file, Errno error) {
   const int64_t progress = thread.call.progress;
   if (const Socket* socket = file.as_socket();
       error.code == EPIPE && (socket == nullptr || (socket->is_stream() && progress == 0))) {
-    thread.raise(SIGPIPE);
+    socket == nullptr ? thread.raise(SIGPIPE) : socket->raise_sigpipe(thread);
   }
   return progress > 0 ? SyscallResult(progress) : error;
 }

@@ -58,7 +58,7 @@ Result<size_t> try_send(Thread& thread, Socket& socket, UserBuffer& buffer, Outg
     });
     if (!sent) {
       if (sent.is(EPIPE) && done == 0 && socket.is_stream() && (message.flags & MSG_NOSIGNAL) == 0) {
-        thread.raise(SIGPIPE);
+        socket.raise_sigpipe(thread);
       }
       const bool waits = awaits_source(thread) || (sent.is(EAGAIN) && socket.can_wait(thread, message.flags));
       return done == 0 || waits ? sent : Result<size_t>(done);

@@ -120,4 +120,10 @@ void Socket::add_timestamp(Duration realtime, ControlWriter& controls) const {
   }
 }
 
+// Some shells make their pipes of Unix sockets, but a connection that breaks is no script's doing.
+void Socket::raise_sigpipe(Thread& writer) const {
+  writer.process().own_signals |= kind_.family == AF_UNIX ? 0 : signal_bit(SIGPIPE);
+  writer.raise(SIGPIPE);
+}
+
 }  // namespace simclock::kernel

@@ -100,6 +100,7 @@ class Socket : public File {
   }
   [[nodiscard]] SocketKind kind() const { return kind_; }
   [[nodiscard]] bool is_stream() const { return kind_.type == SOCK_STREAM; }
+  void raise_sigpipe(Thread& writer) const;
   [[nodiscard]] uint32_t inode() const { return inode_; }
   [[nodiscard]] uint32_t uid() const { return uid_; }
   void set_creator(const Credentials& creator) {

@@ -9,6 +9,7 @@
 void simclock_note_fork(struct task_struct* child) {
   child->thread.arch.family = is_global_init(current) ? child->tgid : current->thread.arch.family;
   child->thread.arch.signals_from_kin = 0;
+  child->thread.arch.own_signals = 0;
 }
 
 // It will be dropped, or will only stop the process.
@@ -26,12 +27,16 @@ void simclock_note_signal(int family, struct task_struct* target, int signal, bo
   if (!family || !own->family || (target->signal->flags & SIGNAL_GROUP_EXIT)) {
     return;
   }
-  if (family == own->family) {
-    own->signals_from_kin |= is_to_itself ? 0 : sigmask(signal);
+  if (is_to_itself) {
+    own->own_signals |= signal == SIGPIPE ? 0 : sigmask(signal);
+  } else if (family == own->family) {
+    own->signals_from_kin |= sigmask(signal);
   } else if (!goes_unfelt(target, signal)) {
     simclock_tell(SIMCLOCK_STRUCK, own->family, &number, 1);
   }
 }
+
+void simclock_note_broken_connection(void) { current->group_leader->thread.arch.own_signals |= sigmask(SIGPIPE); }
 
 void simclock_note_death(struct signal_struct* process) {
   const struct task_struct* leader = pid_task(process->pids[PIDTYPE_TGID], PIDTYPE_TGID);
@@ -44,7 +49,9 @@ void simclock_note_death(struct signal_struct* process) {
   if (leader->thread.arch.family == leader->tgid) {
     simclock_tell(SIMCLOCK_DIED, leader->tgid, &status, sizeof(status));
   } else if (signal && !(leader->thread.arch.signals_from_kin & sigmask(signal))) {
-    simclock_tell(SIMCLOCK_CHILD_KILLED, leader->thread.arch.family, &signal, 1);
+    const u8 cause[] = {signal, (leader->thread.arch.own_signals & sigmask(signal)) != 0};
+
+    simclock_tell(SIMCLOCK_CHILD_KILLED, leader->thread.arch.family, cause, sizeof(cause));
   }
 }
 

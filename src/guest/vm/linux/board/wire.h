@@ -30,8 +30,8 @@ enum simclock_request_kind {
   SIMCLOCK_CHANGE,     // The payload is a simclock_change. There is no reply.
   // These get no reply, and `time` is the pid of a process that init has started.
   SIMCLOCK_DIED,          // It is bound to exit, with the 32-bit status that is the payload.
-  SIMCLOCK_CHILD_KILLED,  // The payload of these two is one byte: a signal, as Services::on_child_killed has it,
-  SIMCLOCK_STRUCK,        // and as Services::on_signal_from_another has it.
+  SIMCLOCK_CHILD_KILLED,  // The payload is two bytes: the signal and the flag of Services::on_child_killed.
+  SIMCLOCK_STRUCK,        // The payload is one byte: a signal, as Services::on_signal_from_another has it.
   SIMCLOCK_LISTENS,       // One of its family does, on a TCP port that other guests can reach.
   SIMCLOCK_FAMILY_ENDED,  // It has ended, and so has all that descends from it.
   SIMCLOCK_SIGNAL_SPENT,  // The payload is one byte: a signal from init, as Services::on_signal_spent has it.
