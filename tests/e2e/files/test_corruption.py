@@ -14,6 +14,7 @@ aligned, sink = mmap.mmap(-1, PAGE), os.open("sink", os.O_WRONLY | os.O_CREAT)
 def read(file): os.pread(file.fd, PAGE, AT)
 def write(file): os.pwrite(file.fd, bytes(PAGE), AT)
 def view(file): return mmap.mmap(file.fd, 2 * AT)
+def populated(file): return mmap.mmap(file.fd, 2 * AT, mmap.MAP_SHARED | mmap.MAP_POPULATE)
 def direct(file): return os.open(file.path, os.O_RDWR | os.O_DIRECT)
 uses = {
     "read": read,
@@ -22,6 +23,8 @@ uses = {
     "mapped": lambda file: view(file)[AT],
     "mapped-before": lambda file: file.early[AT],
     "written-from-a-mapping": lambda file: os.write(sink, memoryview(file.early)[AT : AT + PAGE]),
+    "populated-and-used": lambda file: populated(file)[AT],
+    "populated": populated,
     "untouched": lambda file: None,
     "read-beside": lambda file: (os.pread(file.fd, AT, 0), os.pread(file.fd, AT, AT + PAGE)),
     "mapped-beside": lambda file: (view(file)[AT - 1], view(file)[AT + PAGE]),
@@ -44,8 +47,8 @@ time.sleep(3)
 for file in files:
     file.use(file)
 """
-MEETINGS = ["read", "direct", "sent", "mapped", "mapped-before", "written-from-a-mapping"]
-MISSES = ["untouched", "read-beside", "mapped-beside", "overwritten", "overwritten-directly", "punched"]
+MEETINGS = ["read", "direct", "sent", "mapped", "mapped-before", "written-from-a-mapping", "populated-and-used"]
+MISSES = ["untouched", "read-beside", "mapped-beside", "overwritten", "overwritten-directly", "punched", "populated"]
 
 
 def run_of(simclock, kind, command, events, **keys):
@@ -78,6 +81,33 @@ def test_damage_is_met_in_a_later_boot(simclock, kind, at):
     events = [{"at": at, "corrupt": "a", "files": name} for name in ("one", "two")]
     run = run_of(simclock, kind, ["sh", "-c", script], [*events, {"at": "2s", "kill": "a", "for": "1s"}])
     assert run.warnings == [unread_at(float(at[:-1]))]
+
+
+@BOTH_KINDS
+def test_a_direct_transfer_that_fails_neither_reads_nor_replaces_damage(simclock, kind):
+    script = """
+page, names = mmap.mmap(-1, 4096), ["read", "/dev/sdb", "written", "/dev/sdc"]
+files = [os.open(name, os.O_RDWR | os.O_CREAT | os.O_DIRECT) for name in names]
+page.write(b"x" * 4096)
+for file in files:
+    os.write(file, page), os.fsync(file)
+time.sleep(3)
+for file, transfer in zip(files, [os.preadv] * 2 + [os.pwritev] * 2):
+    try:
+        transfer(file, [page], 0)
+    except OSError:
+        print("failed")
+time.sleep(2)
+for file in files[2:]:
+    os.preadv(file, [page], 0)
+"""
+    disks = {name: {"device": f"/dev/sd{name}", "size": "16MiB"} for name in "bc"}
+    paths = {1: "read", 1.25: "/dev/sdb", 1.5: "written", 1.75: "/dev/sdc"}
+    events = [{"at": f"{at}s", "corrupt": "a", "files": path} for at, path in paths.items()]
+    errors = {"disk": {"errors": "100%"}, "disks": {name: {"errors": "100%"} for name in disks}}
+    events.append({"at": "2.5s", "guest": "a", "set": errors, "for": "2s"})
+    run = run_of(simclock, kind, python(script), events, disks=disks)
+    assert (run.stdout("a").split(), run.warnings) == (["failed"] * 4, [unread_at(1), unread_at(1.25)])
 
 
 def flips_of(run):

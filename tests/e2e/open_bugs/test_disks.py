@@ -8,19 +8,11 @@ from support.python_guests import BOTH_KINDS, python
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
 CORRUPT = {"at": "1s", "corrupt": "a", "files": "data"}
-ERRORS = {"at": "1.5s", "guest": "a", "set": {"disk": {"errors": "100%"}}, "for": "1s"}
 KILL = {"at": "3s", "kill": "a", "for": "1s"}
 DAMAGE = """
-def count_damage():
-    print(sum(byte not in b"x\\0" for byte in open("data", "rb").read()))
-def fail_directly(transfer):
-    try:
-        transfer(os.open("data", os.O_RDWR | os.O_DIRECT), [mmap.mmap(-1, 4096)], 0)
-    except OSError:
-        return
-    raise SystemExit("the transfer succeeded")
 if os.path.exists("data"):
-    raise SystemExit(count_damage())
+    print(sum(byte not in b"x\\0" for byte in open("data", "rb").read()))
+    raise SystemExit
 """
 
 
@@ -29,8 +21,8 @@ def in_a_vm(reason):
 
 
 @on_the_way()
-def run_of(simclock, kind, script, *events, **keys):
-    guest = {"kind": kind, "cpu": "free", "run": python(DAMAGE + script), **keys}
+def run_of(simclock, kind, script, *events):
+    guest = {"kind": kind, "cpu": "free", "run": python(DAMAGE + script)}
     return simclock.run({"duration": "30s", "guests": {"a": guest}, "events": [CORRUPT, *events]})
 
 
@@ -52,22 +44,6 @@ file = os.open("data", os.O_RDWR | os.O_CREAT)
 os.ftruncate(file, 4096), os.sync(), os.write(file, b"x" * 4096), time.sleep(9)
 """
     check_that_only_unseen_damage_is_missed(run_of(simclock, kind, script, KILL))
-
-
-@in_a_vm("a direct transfer counts as it begins")
-@pytest.mark.parametrize(
-    "then",
-    ["fail_directly(os.preadv)", "fail_directly(os.pwritev); time.sleep(1); count_damage()"],
-    ids=["read", "write"],
-)
-def test_a_direct_transfer_that_fails_neither_reads_nor_replaces_damage(simclock, kind, then):
-    check_that_only_unseen_damage_is_missed(run_of(simclock, kind, f"uncached_file(); time.sleep(2); {then}", ERRORS))
-
-
-@in_a_vm("every page that enters a mapping counts as read")
-def test_populating_a_mapping_reads_no_damage(simclock, kind):
-    script = "file = uncached_file(); time.sleep(2); mmap.mmap(file, 0, mmap.MAP_SHARED | mmap.MAP_POPULATE)"
-    check_that_only_unseen_damage_is_missed(run_of(simclock, kind, script))
 
 
 @in_a_vm("a page that the disk is reading is locked")

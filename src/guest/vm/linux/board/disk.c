@@ -199,12 +199,41 @@ static void note_written_back(struct bio* bio) {
   }
 }
 
+struct direct_transfer {
+  struct bio* bio;
+  struct address_space* file;
+  u64 offset;
+};
+
+static struct direct_transfer announced;
+
+void simclock_announce_direct(struct bio* next, struct address_space* file, u64 offset) {
+  announced = (struct direct_transfer){next, file, offset};
+}
+
+// It has no file if it is for the cache. On a raw disk, only a direct transfer has pages that were lent to it.
+static struct direct_transfer take_direct_transfer(struct bio* bio) {
+  const struct direct_transfer last = announced;
+
+  announced.bio = NULL;
+  if (simclock_disk_of(bio->bi_bdev)->is_raw && (bio_flagged(bio, BIO_PAGE_PINNED) || bio_flagged(bio, BIO_CLONED))) {
+    return (struct direct_transfer){bio, bio->bi_bdev->bd_mapping, bio->bi_iter.bi_sector << SECTOR_SHIFT};
+  }
+  return last.bio == bio ? last : (struct direct_transfer){};
+}
+
 static void submit(struct bio* bio) {
+  const struct direct_transfer direct = take_direct_transfer(bio);
   struct request_in_flight* const request = join_queue(bio);
 
   if (bio->bi_status == BLK_STS_OK && !makes_zeros(bio)) {
     move_sectors(bio);
     note_written_back(bio);
+    if (direct.file && op_is_write(bio_op(bio))) {
+      simclock_note_overwrite(direct.file, direct.offset, bio->bi_iter.bi_size);
+    } else if (direct.file) {
+      simclock_note_read(direct.file, direct.offset, bio->bi_iter.bi_size);
+    }
   }
   await_answer(request);
 }
