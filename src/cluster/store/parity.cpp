@@ -160,16 +160,27 @@ bool rebuild(MutableByteView block, const ParityStripe& stripe, const fs::path& 
   return true;
 }
 
-// Whether the file that was written ended with this stripe. A full one may be the last only of parity that was cut.
-bool ends_with(const fs::path& file, const ParityStripe& stripe, uint64_t start) {
-  if (stripe.length == 0 || stripe.length == kStripeBytes) {
-    return false;
-  }
+bool has_last_block_of(const fs::path& file, const ParityStripe& stripe, uint64_t start) {
   const uint64_t at = (stripe.length - 1) / kBlockBytes * kBlockBytes;
   Bytes block(stripe.size_of_block(at));
   // A damaged length could name the end of any block, but only the true last one is kept in the stripe too.
   return read_into(block, file, start + at) && stripe.has_block(at, block) &&
          std::ranges::equal(block, ByteView(stripe.last_block).first(block.size()));
+}
+
+// Whether the file that was written ended with the last stripe of its parity. A writer follows a full stripe with an
+// empty one, so a full one is the last only of parity that was cut.
+bool ends_with(const fs::path& file, const fs::path& parity, const ParityStripe& stripe, uint64_t last) {
+  if (stripe.length > 0) {
+    return stripe.length < kStripeBytes && has_last_block_of(file, stripe, last * kStripeBytes);
+  }
+  // What was cut off a stripe reads as empty too.
+  const uint64_t whole = last * sizeof(ParityStripe) + offsetof(ParityStripe, checks) + 2 * kBlockBytes;
+  if (last == 0 || stripe != ParityStripe{} || stamp_of(parity).value_or(FileStamp{}).size != whole) {
+    return false;
+  }
+  const auto full = load_stripe(parity, last - 1);
+  return full->length == kStripeBytes && has_last_block_of(file, *full, (last - 1) * kStripeBytes);
 }
 
 // Of whole blocks in one stripe, up to `end` of the file. It is short if one can be neither read nor mended.
@@ -324,7 +335,7 @@ uint64_t mendable_length(const fs::path& run_folder, const std::string& name, ui
   const auto stripe = load_stripe(parity, last);
   const uint64_t length = last * kStripeBytes + stripe->length;
   // The parity itself may be what is damaged.
-  const bool is_its_length = length < size ? ends_with(run_folder / name, *stripe, last * kStripeBytes)
+  const bool is_its_length = length < size ? ends_with(run_folder / name, parity, *stripe, last)
                                            : read_mended(run_folder, name, size, length - size, [](ByteView) {});
   return is_its_length ? length : size;
 }

@@ -82,6 +82,24 @@ TEST_F(FileStoreTest, DamagedParityDoesNotShortenAFinalFile) {
   EXPECT_EQ(store.final_files().at(name), contents.size());
 }
 
+TEST_F(FileStoreTest, AFinalFileOfWholeStripesThatHasGrownKeepsItsLength) {
+  const std::string name = "files/epoch/pack";
+  const std::string contents(2 << 20, 'x');
+  EXPECT_TRUE(store.fetch(stored(name, contents), source_of(contents)));
+  folder.write(name, contents + "more");
+  EXPECT_EQ(store.final_files().at(name), contents.size());
+  // The second stripe is cut short, or is zeros, so that its length reads as 0.
+  const std::string parity = folder.read(parity_name(name));
+  const size_t second = parity.find(parity.substr(0, 64), 1);
+  ASSERT_NE(second, std::string::npos);
+  for (const std::string& damaged :
+       {parity.substr(0, second + 2), parity.substr(0, second) + std::string(parity.size() - 2 * second, '\0')}) {
+    folder.write(parity_name(name), damaged);
+    folder.write(name, contents);
+    EXPECT_EQ(store.final_files().at(name), contents.size());
+  }
+}
+
 TEST_F(FileStoreTest, ADamagedSourceSpoilsNothing) {
   folder.write("records/a", "one");
   EXPECT_FALSE(store.fetch(stored("records/a", "one two"), source_of("onX two")));
