@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
-#include <array>
+#include <algorithm>
 
 #include "base/utf8.h"
 #include "records/store/file_choice.h"
@@ -16,12 +16,15 @@ namespace fs = std::filesystem;
 using scenario::GuestMount;
 using scenario::is_within;
 
-// A virtual environment links to its interpreter, and a log to /dev/stdout. No report lies there.
+// A virtual environment links to its interpreter, wherever that is installed, and a log to /dev/stdout. No report lies
+// there. But images keep their applications in places such as /usr/src.
 bool is_of_the_system(const fs::path& path) {
-  constexpr std::array kFolders{"/bin",  "/dev",  "/etc",      "/lib", "/lib64",
-                                "/proc", "/sbin", "/scenario", "/sys", "/usr"};
-  return !is_within(path, "/dev/shm") &&
-         std::ranges::any_of(kFolders, [&](const char* folder) { return is_within(path, folder); });
+  const auto is_in = [&](std::initializer_list<const char*> folders) {
+    return std::ranges::any_of(folders, [&](const char* folder) { return is_within(path, folder); });
+  };
+  return path.parent_path().filename() == "bin" ||
+         (is_in({"/bin", "/dev", "/etc", "/lib", "/lib64", "/proc", "/sbin", "/scenario", "/sys", "/usr"}) &&
+          !is_in({"/dev/shm", "/usr/app", "/usr/local/src", "/usr/local/var", "/usr/src"}));
 }
 
 bool lies_below(const fs::path& path, const fs::path& folder) { return is_within(path, folder) && path != folder; }
@@ -46,7 +49,10 @@ bool goes_astray(const records::LeftFile& link, const scenario::Guest& guest) {
   const fs::path target = (saved / way).lexically_normal();
   const bool is_saved = saved != "/" && is_within(target, saved);
   if (way.is_absolute() || is_within(way, "..")) {
-    return is_saved || !is_of_the_system(target);
+    const auto holds_data = [&](const GuestMount& mount) {
+      return !mount.volume.empty() && !mount.read_only && is_within(target, mount.path);
+    };
+    return is_saved || !is_of_the_system(target) || std::ranges::any_of(guest.mounts, holds_data);
   }
   return std::ranges::any_of(guest.mounts, [&](const GuestMount& mount) {
     return is_left_out_of(saved, mount) && is_within(target, mount.path);

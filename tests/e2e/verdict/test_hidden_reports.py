@@ -15,6 +15,8 @@ LINKS = {
     "../guest/run/h": "inconclusive",
     "run/h": "failed",
     "/usr/bin/env": "passed",
+    "/opt/conda/bin/python3": "passed",
+    "/usr/src/logs/h": "inconclusive",
     "/dev/null": "passed",
     "host:123": "passed",
 }
@@ -40,6 +42,16 @@ def test_a_command_is_not_run_on_a_history_in_a_mount(simclock, mount, why):
     project = {"services": {"c": client | mount}, "volumes": {"v": {}}, "x-simclock": settings}
     found = finding(simclock, project, images=".")
     assert found.startswith("inconclusive") and why in found
+
+
+def test_a_command_is_not_run_on_a_link_into_a_volume_among_the_systems_files(simclock):
+    (simclock.folder / "box.tar").write_bytes(tar_of(busybox_layer()))
+    script = "echo lost >/usr/share/data/h; ln -s /usr/share/data/h history"
+    client = {"image": "box", "working_dir": "/app", "command": ["sh", "-c", script], "volumes": ["v:/usr/share/data"]}
+    settings = {"duration": "1s", "checks": {"safe": READS_WHAT_IT_FINDS}}
+    project = {"services": {"c": client}, "volumes": {"v": {}}, "x-simclock": settings}
+    found = finding(simclock, project, images=".")
+    assert found.startswith("inconclusive") and "link" in found
 
 
 @pytest.mark.parametrize(
