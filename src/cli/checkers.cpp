@@ -109,7 +109,7 @@ Finding answer_to(const Finding& asked, Finding made) {
   if (made.has_passed() && !asked.earlier_way.empty()) {
     made.outcome = Outcome::kInconclusive;
     made.detail = fmt::format(
-        "it passes now, but before {}, and no file near it has changed. If you have mended the checker elsewhere, "
+        "it passes now, but before {}, and no file near it has been written. If you have mended the checker elsewhere, "
         "`touch` a file in {}, and resume the study",
         asked.earlier_way, asked.pending->folder);
   }

@@ -207,6 +207,15 @@ void take_back(const Study& study, const std::vector<Point>& asked, const Earlie
   }
 }
 
+// A Compose file may use ${PWD}, and the scenario is loaded in the study's working folder, wherever the shell is now.
+void name_working_folder(const Study& study) {
+  const char* named = std::getenv("PWD");
+  std::error_code gone;
+  if (named != nullptr && fs::equivalent(named, ".", gone) && !fs::equivalent(named, study.working_folder, gone)) {
+    setenv("PWD", study.working_folder.c_str(), 1);
+  }
+}
+
 constexpr const char* kNoVerdictYet = "No verdict yet, since not all runs have ended.";
 
 void print_verdict(const Study& study, const fs::path& folder) {
@@ -273,18 +282,21 @@ void run_and_tabulate(const Study& study, const std::vector<Point>& points, cons
   if (fs::exists(folder / "junit.xml")) {
     study::write_tables(study, study::tabulate(study, folder), held.path());
   }
-  const auto judge = [&](void (StudyCheckers::*step)() const) {
+  const auto judge = [&](const auto& step) {
     try {
-      (checkers.*step)();
+      step();
     } catch (const std::runtime_error& error) {
       keep_doubt(error.what(), held.path());
       study::write_tables(study, study::tabulate(study, folder), held.path());
       throw;
     }
   };
-  judge(&StudyCheckers::judge_again);
+  judge([&] {
+    require_same_checkers(study, folder);
+    checkers.judge_again();
+  });
   study::run_points(study, points, folder, interrupts);
-  judge(&StudyCheckers::judge_again_if_changed);
+  judge([&] { checkers.judge_again_if_changed(); });
   std::optional<std::string> doubt;
   if (study::Verdicts(study, study.points, folder).have_all_passed()) {
     doubt = has_earlier_runs ? find_doubt(study, points, folder) : std::nullopt;
@@ -504,6 +516,7 @@ void resume_study(const fs::path& folder, const std::function<int()>& interrupts
     throw InputError(fmt::format("{} has changed since the study began", changed->string()));
   }
   study::recover_unsynced_runs(study, folder);
+  name_working_folder(study);
   std::vector<Point> points = study.points;
   std::erase_if(points, [&](const Point& point) { return study::is_done(folder / study.name_of(point)); });
   run_and_tabulate(study, points, folder, old_scenario_file, interrupts);

@@ -7,6 +7,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/anchored.h"
+#include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/on_exit.h"
 #include "cli/completed_runs.h"
@@ -77,6 +78,12 @@ std::optional<std::string> find_doubt(const Study& study, const std::vector<Poin
   return find_changed_input(study, folder);
 } catch (const std::runtime_error& error) {
   return error.what();
+}
+
+void require_same_checkers(const Study& study, const fs::path& folder) try {
+  study::InputBook(folder, study.scenario_file).require_same_checkers();
+} catch (const InputError& error) {
+  throw std::runtime_error(fmt::format("its runs cannot be judged again: {}", error.what()));
 }
 
 void keep_doubt(const std::optional<std::string>& doubt, const fs::path& folder) {

@@ -16,6 +16,9 @@ namespace simclock::cli {
 std::optional<std::string> find_doubt(const study::Study& study, const std::vector<study::Point>& made,
                                       const std::filesystem::path& folder);
 
+// Before runs are judged again, since another checker's failures would count against the right one's answers.
+void require_same_checkers(const study::Study& study, const std::filesystem::path& folder);
+
 // For the tables, and for `status`.
 void keep_doubt(const std::optional<std::string>& doubt, const std::filesystem::path& folder);
 

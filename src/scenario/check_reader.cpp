@@ -68,7 +68,7 @@ void read_checker(const Field& entry, const std::filesystem::path& file, Check& 
     }
   }
   if (const auto program = find_checker_on_path(check)) {
-    InputLog::note_alias(check.command.front() + "\nchecker", *program);
+    InputLog::note_alias(check.command.front() + kCheckerAlias, *program);
   }
   if (std::string& program = check.command.front(); program.find('/') != std::string::npos) {
     program = path_beside(std::filesystem::path(check.folder) / file.filename(), program);

@@ -13,6 +13,9 @@ namespace simclock::scenario {
 void read_checks(const std::vector<Field>& entries, const std::filesystem::path& file, const GuestList& guest_list,
                  Scenario& scenario);
 
+// It follows the name of such a program in the key of its alias.
+inline constexpr const char* kCheckerAlias = "\nchecker";
+
 // The file that a check's command would run now, if it is named without a slash.
 std::optional<std::filesystem::path> find_checker_on_path(const Check& check);
 

@@ -20,6 +20,7 @@
 #include "cluster/coordinator/resuming/changed_files.h"
 #include "cluster/store/disk.h"
 #include "rootfs/import/image.h"
+#include "scenario/check_reader.h"
 #include "study/study.h"
 
 namespace simclock::study {
@@ -242,6 +243,21 @@ std::optional<fs::path> InputBook::compare(const std::function<std::optional<Inp
     }
   }
   return std::nullopt;
+}
+
+void InputBook::require_same_checkers() const {
+  const Inputs known = read();
+  scenario::InputsRead now;
+  for (const auto& [key, hash] : known.meanings) {
+    const std::string name = key.substr(0, key.find('\n'));
+    if (const std::string alias = name + scenario::kCheckerAlias; key == alias + "\n.") {
+      if (const auto program =
+              scenario::find_checker_on_path({.command = {name}, .folder = scenario_file_.parent_path()})) {
+        now.aliases[alias] = *program;
+      }
+    }
+  }
+  std::ignore = find_disagreement(known, describe(now, {}));
 }
 
 std::optional<fs::path> InputBook::find_other_version(const Inputs::Hashes& sightings) const {

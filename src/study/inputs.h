@@ -58,6 +58,9 @@ class InputBook {
   // that the scenario has ever read has been seen.
   [[nodiscard]] std::optional<std::filesystem::path> compare(const std::function<std::optional<Inputs>()>& next) const;
 
+  // Throws if `PATH` now leads to another program of a check than it did in the earlier runs.
+  void require_same_checkers() const;
+
   // The file of a sighting that was entered otherwise.
   [[nodiscard]] std::optional<std::filesystem::path> find_other_version(const Inputs::Hashes& sightings) const;
 

@@ -1,10 +1,12 @@
 """A study that judges its runs again, or is asked again for its verdict, says no more than it knows."""
 
 import os
+import shutil
 
 import pytest
 
 from support.images import busybox_layer, tar_of
+from support.open_bugs import on_the_way, open_bug
 from support.printing import shell
 from support.tables import rows_of
 
@@ -77,6 +79,18 @@ def test_a_checker_on_the_path_is_an_input(simclock, monkeypatch):
     assert_passes(simclock, study)
 
 
+def test_another_shells_checker_leaves_the_verdicts_alone(simclock, monkeypatch):
+    program(simclock.folder / "own/audit", "true")
+    program(simclock.folder / "other/audit", "false")
+    scenario = {"duration": "1s", "guests": {"g": shell("true")}, "checks": {"safe": {"command": "audit"}}}
+    monkeypatch.setenv("PATH", f"{simclock.folder}/own:{os.environ['PATH']}")
+    study = simclock.run(scenario, seeds="1")
+    with monkeypatch.context() as other_shell:
+        other_shell.setenv("PATH", f"{simclock.folder}/other:{os.environ['PATH']}")
+        assert_in_doubt(simclock, study, "'audit' names another file")
+    assert_passes(simclock, study)
+
+
 def test_a_checker_on_the_path_that_changes_in_the_last_run_judges_again(simclock, monkeypatch):
     (home := simclock.folder / "home").mkdir()
     tools = simclock.folder / "tools"
@@ -97,6 +111,18 @@ def test_a_finished_study_does_not_pass_with_another_value_of_a_variable(simcloc
     monkeypatch.setenv("TAG", "2")
     assert_in_doubt(simclock, study, "$TAG is not what it was")
     monkeypatch.setenv("TAG", "1")
+    assert_passes(simclock, study)
+
+
+def test_a_study_that_uses_pwd_goes_on_from_another_folder(simclock, monkeypatch):
+    (images := simclock.folder / "images").mkdir()
+    (images / "box.tar").write_bytes(tar_of(busybox_layer()))
+    project = {"services": {"g": {"image": "box", "command": "echo ${PWD}"}}, "x-simclock": {"duration": "1s"}}
+    monkeypatch.setenv("PWD", str(simclock.folder))
+    study = simclock.run(project, images="images", seeds="1..2")
+    shutil.rmtree(study.dir / "seed-2")
+    monkeypatch.setenv("PWD", str(study.dir))
+    monkeypatch.setattr(simclock, "folder", study.dir)
     assert_passes(simclock, study)
 
 
@@ -152,3 +178,16 @@ def test_checkers_that_write_in_their_folder_overturn_no_failure_side_by_side(si
     simclock.run(scenario, seeds="2", out=study.dir, cores=1, status=1)
     simclock.run(scenario, seeds="3", out=study.dir, cores=1, status=1)
     assert verdicts(study) == ["failed"] * 3
+
+
+@open_bug("a study's `resume` passes over a completed run, however few copies it has")
+def test_resume_makes_the_missing_copies_of_a_completed_run(make_rig):
+    with on_the_way():
+        rig = make_rig(2)
+        study = rig.start({"duration": "1s", "guests": {"g": shell("echo word")}}, seeds="1").wait()
+        for log in rig.data(1).glob("runs/*/records/*.log"):
+            log.unlink()
+        assert rig.collect(study.dir / "seed-1").wait().summary["copies"] == 1
+        rig.resume(study.dir, cluster=None).wait()
+        collected = rig.collect(study.dir / "seed-1").wait()
+    assert collected.summary["copies"] == 2
