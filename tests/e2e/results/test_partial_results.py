@@ -15,6 +15,7 @@ from support.lost_copies import check_that_only_the_loss_fails
 from support.open_bugs import on_the_way
 from support.printing import shell
 from support.releases import RELEASED
+from support.talkers import await_saved, talkers
 
 
 @pytest.mark.parametrize("command", ["logs", "trace"])
@@ -145,6 +146,20 @@ def test_verify_fails_for_saved_records_that_collect_has_written_off_until_they_
     simclock("collect", run.dir)
     assert "lost_until_ns" not in run.summary
     run.verify()
+
+
+def test_a_resumed_run_takes_back_what_collect_said_while_a_host_was_away(simclock, make_rig):
+    rig = make_rig(2)
+    with simclock.held_at(1):
+        run = rig.start(talkers(2), host_timeout="60s")
+        await_saved(run)
+        run.process.terminate()
+        run.wait(1)
+    rig.kill_agent(1)
+    assert "only host0 still has a copy" in rig.collect(run.dir).wait().said
+    rig.start_agent(1)
+    summary = rig.resume(run.dir).wait().summary
+    assert summary["copies"] == 2 and "still has a copy" not in json.dumps(summary)
 
 
 def test_an_interrupted_run_lists_the_events_that_have_happened(simclock):

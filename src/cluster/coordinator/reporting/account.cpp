@@ -21,6 +21,16 @@ constexpr size_t kMostListed = 5;
 constexpr const char* kGoesOnFrom = "this run goes on from run ";
 constexpr const char* kStays = "stays as it was first taken; this release would give";
 
+// What `collect` found of too few copies is untrue once a later command has counted them all.
+void take_back_shortages(Summary& summary) {
+  const auto is_shortage = [](const std::string& text) {
+    return text.find(" still has a copy of ") != std::string::npos ||
+           text.find(" still have a copy of ") != std::string::npos;
+  };
+  std::erase_if(summary.warnings, is_shortage);
+  std::erase_if(summary.rechecked, is_shortage);
+}
+
 std::string list_some(std::vector<std::string> items, const char* separator) {
   if (items.size() > kMostListed) {
     const size_t more = items.size() - (kMostListed - 1);
@@ -135,6 +145,9 @@ void describe_copies(Summary& summary, const Ledger& ledger, const std::optional
   const uint32_t counted = count ? count->hosts : summary.copies > 0 ? summary.copies : ledger.members().size();
   summary.copies = lacks_some ? 1 : std::clamp(counted, 1U, ledger.copies());
   summary.discarded &= summary.copies == 1;
+  if (count && summary.copies > 1 && summary.copies == ledger.copies()) {
+    take_back_shortages(summary);
+  }
   const uint32_t machines = summary.cluster_file.empty() ? 1 : count ? count->machines : summary.machines_with_copies;
   summary.machines_with_copies = summary.copies == 1 ? 1 : std::min(machines, summary.copies);
 }
