@@ -166,22 +166,30 @@ Obtained Copier::obtain_all(const Obtain& request, const std::stop_token& stop) 
   while (!is_live && remotes.size() < threads) {
     remotes.emplace_back(assignment_.session->address_book, 1);
   }
+  // Each final file is of use without the others.
+  std::vector<uint8_t> is_missing(request.files.size());
   try {
     in_parallel(request.files.size(), threads, [&](size_t item, size_t thread) {
-      obtain_one(request.files[item], request.purpose, is_live ? live_logs_ : remotes[thread], stop);
+      try {
+        obtain_one(request.files[item], request.purpose, is_live ? live_logs_ : remotes[thread], stop);
+      } catch (const Missing&) {
+        is_missing[item] = is_final_file(request.files[item].file.name) ? 1 : throw;
+      }
     });
   } catch (const Missing& missing) {
     return Obtained{request.id, missing.what()};
   }
+  Obtained answer{request.id};
+  std::vector<std::string> names;
+  for (size_t item = 0; item < request.files.size(); ++item) {
+    const std::string& name = request.files[item].file.name;
+    is_missing[item] != 0 ? void(answer.missing = name) : names.push_back(name);
+  }
   // What is fetched ahead is synced too, or the syncs of the move would wait for it while the clock stands still.
   if (request.purpose != Obtain::Purpose::kRestore) {
-    std::vector<std::string> names;
-    for (const Wanted& wanted : request.files) {
-      names.push_back(wanted.file.name);
-    }
     request.purpose == Obtain::Purpose::kAhead ? store_.write_out(names) : store_.sync(names);
   }
-  return Obtained{request.id};
+  return answer;
 }
 
 // A late or doubled order does no harm, since what has become a copy meanwhile stays.

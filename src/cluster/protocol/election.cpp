@@ -7,7 +7,9 @@
 namespace simclock::cluster {
 
 Obstacle Obstacle::of_lost_file(const std::string& name) {
-  return {name.starts_with(kLogsFolder) || is_final_file(name) ? Kind::kLostLog : Kind::kLostPiece,
+  return {name.starts_with(kLogsFolder) ? Kind::kLostLog
+          : is_final_file(name)         ? Kind::kLostFinalFile
+                                        : Kind::kLostPiece,
           describe_lost_file(name)};
 }
 

@@ -10,7 +10,7 @@ namespace simclock::cluster {
 
 // Why some hosts cannot go on with a run.
 struct Obstacle {
-  enum class Kind : uint8_t { kNoMajority, kLostLedger, kLostLog, kLostPiece, kNoRunner };
+  enum class Kind : uint8_t { kNoMajority, kLostLedger, kLostLog, kLostFinalFile, kLostPiece, kNoRunner };
   Kind kind = Kind::kNoMajority;
   std::string reason;
 

@@ -72,7 +72,8 @@ void EpochDriver::propose_members(History inherited, WallTime now) {
   // A host that returns to a lone one may have the only other copy of all that was saved. It would give that up with
   // its own ledger, so it must first have what the new one names.
   // And a run that goes on from another must not exist before it has that one's files, so that a try can be removed.
-  if (ledger.electorates.empty() ||
+  // And a final file that none of these hosts has may be on one that the new ledger would leave out.
+  if (ledger.electorates.empty() || !holdings_.unclaimed(ledger.with_final_files({})).empty() ||
       (team_.keeps_two_copies() && (ledger.members().size() == 1 || ledger.saved_until < ledger.shown_until))) {
     committer_.withhold();
   }
@@ -152,8 +153,13 @@ std::optional<EpochDriver::Loss> EpochDriver::on_obtained(HostId host, const Obt
     owner = round_->on_obtained(host, answer);
   }
   owner = owner ? owner : final_files_.on_obtained(host, answer);
-  if ((owner || restore_.take(host, answer) || repair_.take(host, answer) ||
-       (tidying_ && tidying_->on_obtained(host, answer))) &&
+  const bool is_of_repair = !owner && repair_.take(host, answer);
+  // Nothing brings a final file back, so the hosts first finish their copies of the others.
+  if (is_of_repair && (!answer.missing || is_final_file(*answer.missing))) {
+    const std::optional<std::string> missing = repair_.missing_in_the_end();
+    return missing ? std::optional(Loss{*missing, std::nullopt}) : std::nullopt;
+  }
+  if ((owner || is_of_repair || restore_.take(host, answer) || (tidying_ && tidying_->on_obtained(host, answer))) &&
       answer.missing) {
     return Loss{*answer.missing, owner};
   }

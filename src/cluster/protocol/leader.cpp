@@ -274,7 +274,9 @@ void Leader::dispatch(HostId host, const Notice& notice) {
   std::visit(Overloaded{[&](const Accepted& answer) { driver.on_accepted(host, answer, now_); },
                         [&](const Obtained& answer) {
                           if (const auto loss = driver.on_obtained(host, answer)) {
-                            act(recovery_.on_lost_file(scene(), *loss));
+                            !loss->owner&& is_final_file(loss->file)
+                                ? fail_for(Obstacle::of_lost_file(loss->file), kResumeAdvice)
+                                : act(recovery_.on_lost_file(scene(), *loss));
                           }
                         },
                         [&](const Probed& answer) { membership.on_probed(host, answer, now_); },
@@ -664,8 +666,11 @@ void Leader::advance_election(const Election& election) {
     call_election();
   } else if (history && !obstacle) {
     start_driver(election, std::move(*history));
-  } else if (obstacle) {
-    await_missing_hosts(*obstacle);
+  } else if (obstacle && !awaits_missing_hosts(*obstacle)) {
+    // That epoch fails too, but only once the other final files have their copies.
+    history && obstacle->kind == Obstacle::Kind::kLostFinalFile && !adopts_
+        ? start_driver(election, std::move(*history))
+        : fail_for(*obstacle, kResumeAdvice);
   }
 }
 
@@ -675,20 +680,19 @@ size_t Leader::hosts_to_search() const {
   return adopts_ && reading_ == Reading::kNotAsked ? 0 : roster_.where(&HostStanding::is_listed).size();
 }
 
-void Leader::await_missing_hosts(const Obstacle& obstacle) {
+bool Leader::awaits_missing_hosts(const Obstacle& obstacle) {
   awaiting_ = obstacle.reason;
   // It may be the deputy that is cut off, and no other host takes over while one still hears it.
   const bool makes_way = policy_.is_deputy && obstacle.kind == Obstacle::Kind::kNoMajority && latest_ &&
                          has_quorum({undrained_hosts(latest_->ledger.charter)}, latest_->ledger.electorates.back());
   const int timeouts = makes_way || roster_.where(&HostStanding::went_silent).empty() ? 1 : kTimeoutsToAwaitSilent;
-  if (now_ >= std::max({epoch_began_, back_at_, rested_at_}) + timeouts * policy_.host_timeout) {
-    fail_for(obstacle, kResumeAdvice);
-  }
+  return now_ < std::max({epoch_began_, back_at_, rested_at_}) + timeouts * policy_.host_timeout;
 }
 
 void Leader::fail_for(const Obstacle& obstacle, const std::string& advice) {
   const Verdict verdict{Verdict::Kind::kFailed, obstacle.reason + roster_.explain_absences(last_cause_) + advice,
-                        Remedy::kMoreHosts, obstacle.kind == Obstacle::Kind::kLostLog};
+                        Remedy::kMoreHosts,
+                        obstacle.kind == Obstacle::Kind::kLostLog || obstacle.kind == Obstacle::Kind::kLostFinalFile};
   obstacle.kind == Obstacle::Kind::kNoMajority ? end(verdict) : give_up(verdict);
 }
 
@@ -706,7 +710,8 @@ void Leader::start_driver(const Election& election, History history) {
   if (const auto why = history.ledger.outcome
                            ? std::nullopt
                            : roster_.find_lack_of_runners(team.members, history.ledger.shown_until)) {
-    return await_missing_hosts({Obstacle::Kind::kNoRunner, "no host can run the guests: " + *why});
+    const Obstacle obstacle{Obstacle::Kind::kNoRunner, "no host can run the guests: " + *why};
+    return awaits_missing_hosts(obstacle) ? void() : fail_for(obstacle, kResumeAdvice);
   }
   roster_.stocks().recall(history.manifest);
   if (const Decision decision = recovery_.room().judge(team, history); !std::holds_alternative<GoOn>(decision)) {

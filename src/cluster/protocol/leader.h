@@ -147,7 +147,7 @@ class Leader {
   void ask_for_promise(HostId host);
   void advance();
   void advance_election(const Election& election);
-  void await_missing_hosts(const Obstacle& obstacle);
+  [[nodiscard]] bool awaits_missing_hosts(const Obstacle& obstacle);
   void fail_for(const Obstacle& obstacle, const std::string& advice);
   // More hosts are a remedy only while some are away.
   void give_up(Verdict verdict);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "cluster/protocol/copy_places.h"
@@ -103,6 +104,9 @@ class Delivery {
     if (answer.id == id_ && !answer.missing && awaited_.erase(host) > 0 && !answer.fits) {
       refused_by_.insert(host);
     }
+    if (answer.id == id_ && answer.missing && awaited_.contains(host)) {
+      lacking_[host] = *answer.missing;
+    }
     return answer.id == id_;
   }
 
@@ -110,6 +114,11 @@ class Delivery {
   [[nodiscard]] bool sent() const { return id_.has_value(); }
   [[nodiscard]] bool answered() const { return sent() && awaited_.empty(); }
   [[nodiscard]] bool done() const { return answered() && refused_by_.empty(); }
+  // A file that some host could not get, once every host has done what it can.
+  [[nodiscard]] std::optional<std::string> missing_in_the_end() const {
+    const bool is_over = std::ranges::all_of(awaited_, [this](HostId host) { return lacking_.contains(host); });
+    return is_over && !lacking_.empty() && !awaited_.empty() ? std::optional(lacking_.begin()->second) : std::nullopt;
+  }
   // Those that had no room for their files.
   [[nodiscard]] const Hosts& refused_by() const { return refused_by_; }
 
@@ -117,6 +126,7 @@ class Delivery {
   std::optional<uint64_t> id_;
   Hosts awaited_;
   Hosts refused_by_;
+  std::map<HostId, std::string> lacking_;
 };
 
 }  // namespace simclock::cluster

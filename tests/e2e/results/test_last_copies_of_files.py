@@ -8,7 +8,6 @@ import pytest
 
 from support.disk_faults import DiskFault
 from support.harness import BUILD, live_glob, live_packs, wait_for
-from support.open_bugs import on_the_way, open_bug
 
 SIZE = 6 << 20
 WRITER = f"import random, time; open('data', 'wb').write(random.Random(0).randbytes({SIZE})); time.sleep(2)"
@@ -86,18 +85,81 @@ def test_a_new_run_makes_lost_final_files_again(simclock, make_rig):
     assert fetched(rig, again) == DATA
 
 
-@open_bug("an epoch begins only if some host has each file of the ledger")
-def test_resume_copies_the_other_final_files_beside_one_that_is_lost(simclock, make_rig):
-    with on_the_way():
-        rig = make_rig(2)
-        run = rig.start(SCENARIO).wait()
-        copies = live_glob(rig.data(0), "runs/*/files/*/*")
-        others = [file for file in copies if not file.name.startswith("pack-")]
-        assert others
-        for file in [*copies, *live_glob(rig.data(1), "runs/*/files/*/pack-*")]:
-            file.unlink()
-        rig.resume(simclock.fresh_path("new"), run=run.summary["run"]).wait(1)
-    assert all(file.exists() for file in others)
+@pytest.mark.parametrize("harm", [os.unlink, lambda pack: pack.write_bytes(bytes(pack.stat().st_size))])
+def test_resume_copies_the_other_final_files_beside_one_that_is_lost(simclock, make_rig, harm):
+    rig = make_rig(2)
+    run = rig.start(SCENARIO).wait()
+    others = {file: file.read_bytes() for file in final_files(rig, 0) if not file.name.startswith("pack-")}
+    packs = {pack: pack.read_bytes() for pack in live_glob(rig.data(1), "runs/*/files/*/pack-*")}
+    assert others and packs
+    shutil.rmtree(final_files(rig, 0)[0].parent)
+    for pack in packs:
+        harm(pack)
+    failed = rig.resume(simclock.fresh_path("new"), run=run.summary["run"]).wait(1)
+    assert "both copies of files/" in failed.said and failed.summary["copies"] == 1
+    assert {file: file.read_bytes() for file in final_files(rig, 0)} == others
+    for pack, contents in packs.items():
+        pack.write_bytes(contents)
+    assert rig.resume(simclock.fresh_path("new"), run=run.summary["run"]).wait().summary["copies"] == 2
+    shutil.rmtree(final_files(rig, 1)[0].parent)
+    assert fetched(rig, run) == DATA
+
+
+def overwrite(file, offset, contents):
+    with file.open("r+b") as opened:
+        opened.seek(offset, os.SEEK_SET if offset >= 0 else os.SEEK_END)
+        opened.write(contents)
+
+
+def run_on_two_hosts(simclock, make_rig, is_local, scenario):
+    """Returns each host's folder of the run, and a function that calls `files`."""
+    if is_local:
+        run = simclock.run(scenario, hosts=2)
+        folders = live_glob(run.dir, "agents/*/runs/*")
+        return folders, lambda status, **options: simclock("files", run.dir, all=True, status=status, **options)
+    rig = make_rig(2)
+    run = rig.start(scenario, host_timeout="60s").wait()
+    folders = [folder for host in rig.hosts for folder in live_glob(rig.data(host), "runs/*")]
+    return folders, lambda status, **options: rig.command("files", run.dir, run.dir, all=True, **options).wait(status)
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_a_file_of_the_scenario_is_pieced_together_from_two_damaged_copies(simclock, make_rig, tmp_path, is_local):
+    contents = DATA[: 2 << 20] + bytes(1 << 20) + DATA[2 << 20 : -100]
+    (tmp_path / "data").write_bytes(contents)
+    guest = {"run": "true", "files": {"data": str(tmp_path / "data")}, "keep": "none"}
+    folders, files = run_on_two_hosts(simclock, make_rig, is_local, {"duration": "1s", "guests": {"db": guest}})
+    one, other = (next(folder.glob("sent/*")) for folder in folders)
+    junk = Random(1).randbytes(200 << 10)
+    overwrite(one, 5000, junk)
+    overwrite(one, (2 << 20) + 5000, junk)
+    overwrite(one, -len(junk), bytes(len(junk)))
+    overwrite(other, 300 << 10, bytes(len(junk)))
+    overwrite(other, 5 << 20, junk)
+    files(0, out="whole")
+    assert (tmp_path / "whole/db/data").read_bytes() == contents
+    overwrite(other, 5000, junk)
+    files(1, out="lost")
+    assert not (tmp_path / "lost/db/data").exists()
+
+
+@pytest.mark.parametrize("is_local", [False, True])
+def test_a_catalog_is_pieced_together_from_two_damaged_copies(simclock, make_rig, tmp_path, is_local):
+    guest = {"run": ["sh", "-c", "for n in $(seq 20); do seq $n 3000 > $n; done"], "keep": "none"}
+    folders, files = run_on_two_hosts(simclock, make_rig, is_local, {"duration": "60s", "guests": {"db": guest}})
+    one, other = (next(folder.glob("files/*/catalog-*")) for folder in folders)
+    for catalog in (one, other):
+        parity_of(catalog).unlink()
+    overwrite(one, 0, b"rot")
+    overwrite(one, -200, b"rot")
+    overwrite(other, 6, b"rot")
+    overwrite(other, -500, b"rot")
+    cut_ends([other], 10)
+    files(0, out="whole")
+    expected = {str(first): "".join(f"{n}\n" for n in range(first, 3001)) for first in range(1, 21)}
+    assert {file.name: file.read_text() for file in (tmp_path / "whole/db").iterdir()} == expected
+    overwrite(other, one.stat().st_size - 200, b"rot")
+    files(1, out="lost")
 
 
 def test_a_new_run_shares_no_file_with_the_old_one_where_links_are_not_counted(simclock, make_rig):

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <set>
 #include <utility>
 
 #include "base/deferred_signals.h"
@@ -12,8 +13,10 @@
 #include "base/on_exit.h"
 #include "base/parallel.h"
 #include "blocks/pack_file.h"
+#include "cluster/coordinator/gathering/blend.h"
 #include "cluster/store/sent_store.h"
 #include "engine/files/catalog.h"
+#include "guest/sent_file.h"
 
 namespace simclock::cluster {
 namespace {
@@ -182,7 +185,50 @@ class FileFetcher {
     const auto is_sent_from = [&](const Copy& source) { return copy_sent(session, source, id, into); };
     return std::ranges::any_of(entries_of(wanted), is_copied_by) ||
            (wanted.number == 0 &&
-            std::ranges::any_of(folders_.copies_everywhere(sent_file_name(id), id.size), is_sent_from));
+            std::ranges::any_of(folders_.copies_everywhere(sent_file_name(id), id.size), is_sent_from)) ||
+           (wanted.number == 0 && piece_together_sent(session, id, into));
+  }
+
+  // Of each pair of hosts' copies.
+  const std::vector<Blend>& blends_of(Session& session, const std::vector<Copy>& catalog) {
+    const std::scoped_lock lock(blends_mutex_);
+    const auto [blends, is_new] = blends_.try_emplace({&catalog, folders_.recalls()});
+    const auto reader_of = [&](const Copy& copy) {
+      return [&](uint64_t offset, MutableByteView bytes) {
+        return offset < copy.length &&
+               session->reader.read(copy, offset, bytes.first(std::min<uint64_t>(bytes.size(), copy.length - offset)));
+      };
+    };
+    for (auto one = catalog.begin(); is_new && one != catalog.end(); ++one) {
+      for (auto other = one + 1; other != catalog.end(); ++other) {
+        for (const uint64_t length :
+             one->mends && other->mends ? std::set{one->length, other->length} : std::set<uint64_t>{}) {
+          blends->second.emplace_back(length, reader_of(*one), reader_of(*other));
+        }
+      }
+    }
+    return blends->second;
+  }
+
+  // `use` throws records::DamagedRecords unless it is given sound bytes.
+  void use_catalog(Session& session, const std::vector<Copy>& catalog,
+                   const std::function<void(const engine::ReadRange&, uint64_t length)>& use) {
+    if (session.use_any(catalog, [&](const Copy& copy, const engine::ReadRange& read) { use(read, copy.length); })) {
+      return;
+    }
+    for (const Blend& blend : blends_of(session, catalog)) {
+      const auto is_sound = [&](const Blend::Read& read) {
+        try {
+          use(read, blend.length());
+          return true;
+        } catch (const records::DamagedRecords&) {
+          return false;
+        }
+      };
+      if (blend.try_each(is_sound)) {
+        return;
+      }
+    }
   }
 
   static auto key_of(const Listed& listed) {
@@ -201,8 +247,8 @@ class FileFetcher {
       return kept_runs_.at(&listed);
     }
     std::optional<std::vector<BlockRun>> runs;
-    session.use_any(*listed.catalog,
-                    [&](const Copy&, const engine::ReadRange& read) { runs = engine::read_runs(read, listed.entry); });
+    use_catalog(session, *listed.catalog,
+                [&](const engine::ReadRange& read, uint64_t) { runs = engine::read_runs(read, listed.entry); });
     return runs;
   }
 
@@ -217,8 +263,9 @@ class FileFetcher {
     std::vector<const std::vector<Copy>*> catalogs;
     std::ranges::transform(catalogs_, std::back_inserter(catalogs), [](const auto& each) { return &each.second; });
     in_parallel(catalogs.size(), kCatalogsAtOnce, [&](size_t item, size_t) {
-      Session(*this).use_any(*catalogs[item], [&](const Copy& copy, const engine::ReadRange& read) {
-        const std::vector<engine::CatalogEntry> entries = engine::read_catalog(read, copy.length);
+      Session session(*this);
+      use_catalog(session, *catalogs[item], [&](const engine::ReadRange& read, uint64_t length) {
+        const std::vector<engine::CatalogEntry> entries = engine::read_catalog(read, length);
         const std::scoped_lock lock(mutex_);
         std::ranges::transform(entries, std::back_inserter(entries_), [&](const engine::CatalogEntry& entry) {
           return Listed{entry, catalogs[item]};
@@ -295,6 +342,59 @@ class FileFetcher {
     return session->reader.read_data(source, take) && summer.finish(id.size) == id;
   }
 
+  // Fills `block` from the copy that is most likely right. Returns false if none can be read.
+  static bool choose_block(Session& session, const std::vector<Copy>& copies, uint64_t offset,
+                           const std::set<uint64_t>& stored_sums, MutableByteView block) {
+    // Damage often leaves zeros, in a block and in its sum alike. So those agree with less proof than other bytes.
+    enum class Fit : uint8_t { kUnread, kZeros, kUnproven, kZerosBySum, kBySum };
+    Fit best = Fit::kUnread;
+    for (auto copy = copies.begin(); copy != copies.end() && best != Fit::kBySum; ++copy) {
+      std::array<uint8_t, kSummedBytes> found{};
+      const MutableByteView part = MutableByteView(found).first(block.size());
+      if (!session->reader.read(*copy, offset, part)) {
+        continue;
+      }
+      const uint64_t sum = block_sum(found);
+      const Fit by_sum = sum != 0 ? Fit::kBySum : Fit::kZerosBySum;
+      const Fit without_sum = sum != 0 ? Fit::kUnproven : Fit::kZeros;
+      const Fit fit = stored_sums.contains(sum) ? by_sum : without_sum;
+      if (fit > best) {
+        best = fit;
+        copy_bytes(part, block.data());
+      }
+    }
+    return best != Fit::kUnread;
+  }
+
+  // Each copy may be damaged in other blocks, or in the sums that follow them.
+  bool piece_together_sent(Session& session, const ContentId& id, const FileDescriptor& into) {
+    const std::vector<Copy> copies = folders_.copies_everywhere(sent_file_name(id), guest::kept_size_of(id));
+    empty_out(into, id.size);
+    ContentSummer summer;
+    for (uint64_t first = 0; first < guest::blocks_in(id); first += kBlocksInOneRead) {
+      std::vector<std::set<uint64_t>> sums(std::min<uint64_t>(kBlocksInOneRead, guest::blocks_in(id) - first));
+      for (const Copy& copy : copies) {
+        Bytes stored(sums.size() * sizeof(uint64_t));
+        const bool is_read = session->reader.read(copy, guest::sums_offset_in(id) + first * sizeof(uint64_t), stored);
+        for (size_t block = 0; is_read && block < sums.size(); ++block) {
+          sums[block].insert(load<uint64_t>(&stored[block * sizeof(uint64_t)]));
+        }
+      }
+      for (size_t block = 0; block < sums.size(); ++block) {
+        const uint64_t offset = (first + block) * kSummedBytes;
+        const auto bytes = std::span(*session->room).first(std::min<uint64_t>(kSummedBytes, id.size - offset));
+        if (!choose_block(session, copies, offset, sums[block], bytes)) {
+          return false;
+        }
+        if (!is_all_zeros(bytes)) {
+          summer.add(offset, bytes);
+          write_within(into, id.size, offset, bytes);
+        }
+      }
+    }
+    return summer.finish(id.size) == id;
+  }
+
   HostFolders folders_;
   IfHostsAreSilent if_silent_;
   std::once_flag has_read_catalogs_;
@@ -303,6 +403,9 @@ class FileFetcher {
   std::vector<Listed> entries_;  // By key_of.
   std::mutex mutex_;
   std::list<Tools> idle_;
+  std::mutex blends_mutex_;
+  // By the catalog, and by how often silent hosts had been given another chance.
+  std::map<std::pair<const std::vector<Copy>*, uint64_t>, std::vector<Blend>> blends_;
   std::map<const Listed*, std::vector<BlockRun>> kept_runs_;
 };
 
