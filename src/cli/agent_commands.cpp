@@ -13,6 +13,7 @@
 #include "cluster/agent/agent.h"
 #include "cluster/agent/traits.h"
 #include "cluster/detached/departure.h"
+#include "cluster/detached/mender.h"
 #include "cluster/detached/warden.h"
 #include "scenario/rack_name.h"
 
@@ -92,8 +93,10 @@ void add_agent_commands(CLI::App& app) {
     const FileDescriptor listener = open_listener(*options);
     cluster::Caretakers caretakers(host);
     std::optional<cluster::Warden> warden;
+    std::optional<cluster::Mender> mender;
     if (!options->is_local) {
       warden.emplace(host);
+      mender.emplace(host);
     }
     drain_on_sigterm(host, caretakers);
     host.serve(listener);

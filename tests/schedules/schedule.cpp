@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "cluster/agent/agent.h"
 #include "cluster/detached/departure.h"
+#include "cluster/detached/mender.h"
 #include "cluster/detached/warden.h"
 #include "cluster/protocol/epoch_driver.h"
 
@@ -72,6 +73,7 @@ void Schedule::start_agent(HostId host) {
       const FileDescriptor listener = listen_on({hosts[host]->name, kPort});
       Caretakers caretakers(agent);
       const Warden warden(agent);
+      const Mender mender(agent);
       departures_[agents[host]] = [&] { return depart(agent, caretakers); };
       listening.insert(agents[host]);
       agent.serve(listener);

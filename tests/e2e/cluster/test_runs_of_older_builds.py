@@ -5,9 +5,11 @@ import shutil
 
 import pytest
 
-from support.harness import SIMCLOCK
+from support.harness import PATIENCE, SIMCLOCK
+from support.open_bugs import on_the_way, open_bug
 from support.recovering import until
 from support.releases import OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0, RELEASED
+from support.rig import DESKS
 from support.tickers import TICKERS, check_result
 
 OF_0_9_0, OF_0_10_0, OF_0_11_0 = "format-1-agents-6-segments-7", "format-1-agents-7", "format-1-agents-8"
@@ -64,12 +66,17 @@ def test_attach_advises_no_resume_and_sigterm_waits_for_none(simclock, make_rig,
     assert "only that build can go on" in said and "goes on from" not in said
 
 
-def test_agents_of_another_build_leave_a_detached_run_as_it_is(simclock, make_rig):
-    rig = make_rig(2)
+def another_build(simclock):
     other = simclock.fresh_path("bin")
     other.mkdir()
     shutil.copy(SIMCLOCK, other)
     shutil.copy("/bin/true", other / "simclock-worker")
+    return other / "simclock"
+
+
+def test_agents_of_another_build_leave_a_detached_run_as_it_is(simclock, make_rig):
+    rig = make_rig(2)
+    other = another_build(simclock)
 
     def restart(program):
         for host in rig.hosts:
@@ -82,9 +89,27 @@ def test_agents_of_another_build_leave_a_detached_run_as_it_is(simclock, make_ri
     with simclock.held_at(1):
         folder = rig.start(TICKERS, detach=True, checkpoint_every="100ms", host_timeout="2s").wait().dir
         attached = until(rig.command("attach", folder, folder), lambda line: line["checkpoint_ns"] == 1e9)
-        votes = restart(other / "simclock")
+        votes = restart(other)
         stopping = rig.command("stop", folder, simclock.fresh_path("stop"))
         for command in attached, stopping:
             assert "only that build can go on" in command.wait(status=1).said
         assert restart(SIMCLOCK) == votes
     check_result(simclock, rig.command("attach", folder, folder))
+
+
+@open_bug("only a coordinator of the run's own build copies logs")
+def test_the_logs_of_an_ended_run_are_copied_again_after_an_upgrade(simclock, make_rig):
+    with on_the_way():
+        rig = make_rig(2)
+        run = rig.start({"duration": "1s", "guests": {"g": {"run": "date"}}}).wait()
+        other = another_build(simclock)
+        logs = list(rig.data(1).glob("runs/*/records/*-host*.log"))
+        assert logs
+        for host in rig.hosts:
+            rig.kill_agent(host)
+            rig.start_agent(host, program=other)
+    for log in logs:
+        log.unlink()
+    words = ["resume", simclock.fresh_path("new"), "--cluster", rig.file, "--run", run.summary["run"]]
+    simclock.spawn(words, rig._inside(DESKS[0]), program=other).wait(PATIENCE)
+    assert all(log.exists() for log in logs)

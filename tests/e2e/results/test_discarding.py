@@ -10,6 +10,7 @@ import pytest
 from support.harness import SIMCLOCK, Run, live_glob, wait_for
 from support.late_faults import EVENTS, scenario_with
 from support.local_cluster import start_cluster
+from support.open_bugs import on_the_way, open_bug
 from support.rig import DESKS, PORT
 
 WRITER = {"duration": "9s", "guests": {"db": {"run": "sh -c 'seq 9000 > data; echo done; sleep 3'"}}}
@@ -190,3 +191,12 @@ def test_a_run_in_doubt_no_longer_fails_its_study_once_it_is_discarded(simclock)
     simclock("discard", study, yes=True, status=1)
     simclock("discard", study / "seed-1", yes=True)
     simclock("discard", study, yes=True)
+
+
+@open_bug("`discard` removes the data of one run id")
+def test_the_run_that_a_new_one_went_on_from_goes_with_it(simclock, tmp_path):
+    with on_the_way():
+        run = interrupted(simclock, cluster=start_cluster(simclock, tmp_path, 2))
+        simclock("resume", run.dir, as_new_run=True)
+        simclock("discard", run.dir, yes=True)
+    assert live_glob(tmp_path, "data?/runs/*") == []
