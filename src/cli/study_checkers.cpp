@@ -80,7 +80,10 @@ size_t most_at_once(const study::Study& study, const fs::path& folder) {
 
 // Empty if it has passed, or has given no answer.
 std::string way_it_has_failed(const verdict::Finding& check) {
-  const bool has_answered = !check.way.starts_with(verdict::kTimedOut) && !check.way.starts_with(verdict::kNotRun);
+  // A shell says so that it cannot run or find a program, as with another `PATH`.
+  const bool lacked_a_program = check.way.ends_with("exited with 126") || check.way.ends_with("exited with 127");
+  const bool has_answered =
+      !lacked_a_program && !check.way.starts_with(verdict::kTimedOut) && !check.way.starts_with(verdict::kNotRun);
   return check.made_by && check.outcome == verdict::Outcome::kFailed && has_answered ? check.way : check.earlier_way;
 }
 

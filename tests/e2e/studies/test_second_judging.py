@@ -91,6 +91,13 @@ def test_another_shells_checker_leaves_the_verdicts_alone(simclock, monkeypatch)
     assert_passes(simclock, study)
 
 
+def test_a_checker_that_was_not_found_may_pass_later(simclock):
+    scenario = judged_by(simclock, "../audit")
+    study = simclock.run(scenario, seeds="1", status=1)
+    program(simclock.folder / "audit", "true")
+    assert_passes(simclock, study)
+
+
 def test_a_checker_on_the_path_that_changes_in_the_last_run_judges_again(simclock, monkeypatch):
     (home := simclock.folder / "home").mkdir()
     tools = simclock.folder / "tools"
@@ -191,3 +198,27 @@ def test_resume_makes_the_missing_copies_of_a_completed_run(make_rig):
         rig.resume(study.dir, cluster=None).wait()
         collected = rig.collect(study.dir / "seed-1").wait()
     assert collected.summary["copies"] == 2
+
+
+@open_bug("only the files that are there show when a checker last changed")
+def test_a_checker_may_be_mended_by_removing_a_file(simclock):
+    with on_the_way():
+        scenario = judged_by(simclock, "test ! -e rule")
+        scenario.with_name("rule").touch()
+        study = simclock.run(scenario, seeds="1", status=1)
+        scenario.with_name("rule").unlink()
+    simclock("resume", study.dir)
+
+
+@open_bug("a study looks for its inputs by way of the folder of its first command")
+def test_a_finished_study_needs_no_folder_that_it_was_only_begun_in(simclock, monkeypatch):
+    with on_the_way():
+        (simclock.folder / "box.tar").write_bytes(tar_of(busybox_layer()))
+        project = {"services": {"g": {"image": "box", "command": "true"}}, "x-simclock": {"duration": "1s"}}
+        file, study = simclock.scenario_file(project), simclock.folder / "study"
+        (desk := simclock.folder / "desk").mkdir()
+        with monkeypatch.context() as at_desk:
+            at_desk.setattr(simclock, "folder", desk)
+            simclock("run", file, "--images", "..", "--seeds", "1", "--out", study)
+        shutil.rmtree(desk)
+    simclock("resume", study)
