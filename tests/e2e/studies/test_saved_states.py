@@ -258,3 +258,53 @@ def test_a_later_crash_may_follow_a_start_of_the_past(simclock):
     simclock.run({"duration": "6s", "guests": guests, "events": past}, until="3s", save="state")
     later = [*past, {"at": "4s", "crash": "db0"}, {"at": "5s", "start": "db0"}]
     assert check_goes_on(simclock, {"duration": "6s", "guests": guests, "events": later}).summary["missed_events"] == 0
+
+
+UP = {"when": {"printed": "up", "by": "db0"}}
+
+
+@pytest.mark.parametrize(
+    ("past", "later"),
+    [
+        ([{"at": "0.5s", "kill": "db1"}, UP | {"delay": "1s", "start": "db1"}], {"at": "4s", "crash": "db1"}),
+        (
+            [
+                UP | {"pause": "db1", "for": "0.1s"},
+                {"at": "0.5s", "crash": "db1"},
+                UP | {"delay": "1s", "start": "db1"},
+            ],
+            {"at": "4s", "kill": "db1"},
+        ),
+        (
+            [
+                UP | {"kill": "db1", "for": "0.1s"},
+                {"at": "0.5s", "pause": "db0"},
+                UP | {"delay": "1s", "resume": "db"},
+            ],
+            {"at": "4s", "pause": "db1"},
+        ),
+        ([UP | {"kill": "db1"}, {"at": "1s", "start": "db1"}], UP | {"delay": "4s", "crash": "db1"}),
+    ],
+)
+def test_a_later_fault_is_no_change_to_a_start_or_resume_of_the_past(simclock, past, later):
+    def scenario(*events):
+        guests = {"db": shell("echo up; sleep 99", count=2, expect="any")}
+        return {"duration": "6s", "end_early": False, "guests": guests, "events": list(events)}
+
+    simclock.run(scenario(*past), until="3s", save="state")
+    check_goes_on(simclock, scenario(*past, later), is_served=False)
+    assert (
+        "differs"
+        in simclock.run(
+            scenario(*past, later | {"delay" if "when" in later else "at": "2s"}), status=2, **{"from": "state"}
+        ).said
+    )
+
+
+def test_the_end_of_a_crash_belongs_to_the_past(simclock):
+    def scenario(start):
+        events = [{"at": "0.5s", "crash": "db"}, {"at": start, "start": "db"}]
+        return {"duration": "6s", "guests": {"db": shell("sleep 99", expect="running")}, "events": events}
+
+    simclock.run(scenario("1s"), until="3s", save="state")
+    assert "differs" in simclock.run(scenario("2s"), status=2, **{"from": "state"}).said

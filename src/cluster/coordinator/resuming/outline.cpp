@@ -71,6 +71,20 @@ GuestEvent without_occurrence(GuestEvent event) {
   return event;
 }
 
+// Whether a scenario with the same past may lack it. `holds` follows those of the guest's events that are certain.
+bool may_be_left_out(const GuestEvent& event, scenario::Holds& holds) {
+  const bool ends_crashes = event.kind == Kind::kRecover && !event.ends_one;
+  if (event.cued || event.pick != scenario::kNoPick) {
+    // A guest gets one only if some event, however late, gives it something to undo.
+    return ends_crashes || (event.cued && event.pick == scenario::kNoPick && !event.ends_one &&
+                            (event.kind == Kind::kStart || event.kind == Kind::kResume));
+  }
+  if (event.is_outage()) {
+    return !holds.apply(event);
+  }
+  return (event.kind == Kind::kCrash || event.kind == Kind::kRecover) && !holds.apply(event) && ends_crashes;
+}
+
 // Of a link that was as `first` before any event.
 bool strikes_by_chance(const scenario::LinkSpec& link, const scenario::LinkSpec& first = {}) {
   using scenario::LinkSpec;
@@ -231,8 +245,7 @@ class Outliner {
       if (event.kind != Kind::kRelease) {
         happenings_.push_back({event.at, event.cued, meaning, hash_of(without_occurrence(event)),
                                event.kind == Kind::kSet ? &scenario_.changes[event.value] : nullptr, id});
-        happenings_.back().is_idle =
-            event.is_outage() && !event.cued && event.pick == scenario::kNoPick && !holds.apply(event);
+        happenings_.back().is_idle = may_be_left_out(event, holds);
       }
       // A forecast keeps such an event by its place from the end.
       if (event.cued && events::is_forecast(scenario_, event)) {

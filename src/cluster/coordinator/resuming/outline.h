@@ -42,7 +42,7 @@ class ScenarioOutline {
     uint64_t meaning = 0;
     uint64_t numbering = 0;  // What the state calls it, which other events may shift.
     Duration foresight{};    // How far past a checkpoint its state may reach, on the links as they were before it.
-    // It lies inside another kill or pause. A scenario leaves it out, unless the run decides some hold of that guest.
+    // It may find nothing to do, so whether a scenario has it can depend on later events.
     bool is_idle = false;
     bool is_command = false;  // No event, but the first start of a process.
 
