@@ -29,6 +29,8 @@ class CheckpointRound {
   [[nodiscard]] bool holding() const { return holding_; }
   [[nodiscard]] bool written() const { return shares_.size() == team_.runners.size(); }
   [[nodiscard]] bool called_off() const { return !holding() && !at_; }
+  // By a host that has finished, or is still at a checkpoint of an earlier epoch.
+  [[nodiscard]] bool was_refused() const { return standstill_.latest() == kNever; }
   // A host whose disk has no room for it, once no host is still writing any of it.
   [[nodiscard]] std::optional<HostId> lacks_room() const;
   [[nodiscard]] CheckpointId id() const { return {team_.epoch, at_.value_or(kStart)}; }

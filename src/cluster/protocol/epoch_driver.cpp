@@ -319,6 +319,11 @@ void EpochDriver::advance_checkpoint(WallTime now) {
     lacked_room_ = host;
     wish_ = std::min(wish_, Wish::kAfterCheckpoint);
   }
+  if (round_ && round_->was_refused() && stays_) {
+    // Whoever waits for a last checkpoint would take the end of this round for one.
+    round_.reset();
+    checkpoint_soon();
+  }
   if (round_ && round_->called_off()) {
     // The clock has not left the last checkpoint, so that one serves a move as well as a new one would.
     if (wish_ == Wish::kAfterCheckpoint && !lacked_room_) {

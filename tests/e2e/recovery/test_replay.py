@@ -5,8 +5,9 @@ import signal
 
 import pytest
 
+from support.disk_faults import DiskFault
 from support.eventful import python
-from support.harness import ROOT, Simclock, children_of, signal_family, wait_for
+from support.harness import ROOT, Run, Simclock, children_of, flags, signal_family, wait_for
 from support.recovering import until
 
 SMALL = ROOT / "examples/corvid/small.yaml"
@@ -140,3 +141,27 @@ def test_a_worker_that_has_only_ports_is_lost_and_replayed(simclock):
     assert run.wait().digest == simclock.run(scenario).digest
     assert run.summary["recoveries"] and run.summary["virtual_seconds"] < 2
     run.verify()
+
+
+def test_a_state_is_saved_though_a_survivor_is_still_at_the_checkpoint_that_a_loss_cut_short(simclock):
+    scenario = {"duration": "3s", "guests": {"a": {"count": 5, "run": "sleep 2"}}}
+    fault = DiskFault(simclock).begin("mkdir", "*/checkpoints/*")
+    out = simclock.fresh_path("results")
+    options = FIVE | dict(checkpoint_every="1h", until="1s", save="state", out=out)
+    run = Run(simclock, out, ["run", simclock.scenario_file(scenario), *flags(options)], fault.wrapper)
+    wait_for(lambda: fault.has_struck, "the order of a checkpoint")
+    [slow] = workers_of(run, 0)
+    os.kill(slow, signal.SIGSTOP)
+    fault.end()
+    wait_for(lambda: len(list(out.glob("agents/*/runs/*/checkpoints/*"))) == 5, "every host to begin it")
+    os.kill(workers_of(run, 4)[0], signal.SIGKILL)
+
+    def lines_at_the_instant():
+        return sum(line["epoch"] > 1 and line["activity"] != "recovering" for line in run.progress)
+
+    wait_for(lambda: run.status is not None or lines_at_the_instant() > 5, "the next try")
+    assert run.status is None, run.said
+    os.kill(slow, signal.SIGCONT)
+    summary = run.wait().summary
+    assert summary["checkpoint_ns"] == 1e9 and [each["guests_repeated"] for each in summary["recoveries"]] == [1]
+    assert simclock.run(scenario, **{"from": "state"}).digest == simclock.run(scenario).digest
