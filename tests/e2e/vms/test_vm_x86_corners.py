@@ -16,6 +16,7 @@ CORNERS = c_source("vms/x86_corners.c")
         ("no_vectors", "0x1f80"),
         ("impossible_vectors", "caught 11"),
         ("no_way_back", "caught 11"),
+        ("impossible_stack", "caught 11"),
         ("impossible_base", "1"),
         ("impossible_base_of_child", "1"),
         ("end_of_exec", "59 0"),

@@ -86,6 +86,11 @@ int main(int count, char** words) {
     catch_with(SIGSEGV, say_caught);
     syscall(SYS_rt_sigaction, SIGUSR1, (void* [4]){say_caught}, NULL, 8);
     raise(SIGUSR1);
+  } else if (strcmp(name, "impossible_stack") == 0) {
+    sigaltstack(&(stack_t){(void*)(1L << 62), 0, sizeof other_stack}, NULL);
+    sigaction(SIGSEGV, &(struct sigaction){.sa_sigaction = say_caught, .sa_flags = SA_SIGINFO}, NULL);
+    catch_with(SIGUSR1, say_caught);
+    raise(SIGUSR1);
   } else if (strcmp(name, "end_of_exec") == 0) {
     if (fork() == 0) {
       ptrace(PTRACE_TRACEME, 0, 0, 0);
