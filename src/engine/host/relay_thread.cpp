@@ -46,7 +46,8 @@ RelayThread::RelayThread(const HostJob& job, Exchange& exchange, const FileDescr
       on_event_(on_event),
       layout_(decode<PlanLayout>(job.plan.details)),
       relay_(exchange, job.plan, job.host, layout_, Grid(job.scenario.window),
-             {job.most_kept_bytes, job.replays_from, job.restore ? job.restore->first_clock(job.plan) : kStart, job.fellows},
+             {job.most_kept_bytes, job.replays_from, job.restore ? job.restore->first_clock(job.plan) : kStart,
+              job.fellows},
              [this] {
                if (stopping_) {
                  throw Stopping{};
