@@ -24,3 +24,23 @@ def test_a_done_line_does_not_hide_a_complaint_in_another_buffer(simclock, scrip
     with on_the_way():
         found = finding(simclock, checked({"c": shell(script, done="^over$", stop="5s")}, *events))
     assert not found.startswith("passed")
+
+
+CAUGHT = "import os, signal, time; signal.signal(6, lambda *_: 0); time.sleep(1); os.abort()"
+STOPS_EARLY = "echo $$ >pid; trap exit TERM; sleep 3 & wait; echo stale"
+STRIKE = {"at": "1s", "exec": "c", "command": ["sh", "-c", "kill $(cat pid)"]}
+LOST_CHILDREN = {
+    "aborts its group": (shell("setsid sh -c 'kill -ABRT 0' | cat"), []),
+    "aborts after its script's signal": (shell(f"/usr/bin/python3 -BSc '{CAUGHT}' & sleep .5; kill -6 $!; wait"), []),
+    "is sent away before the done line": (shell(f"sh -c '{STOPS_EARLY}'; echo over", done="over"), [STRIKE]),
+    "is a server's": (shell("sh -c 'kill -ABRT $$'; sleep 99", expect="running"), []),
+}
+
+
+@open_bug("the child's end is not held against its script")
+@pytest.mark.parametrize("case", LOST_CHILDREN)
+def test_a_lost_child_is_no_pass(simclock, case):
+    guest, events = LOST_CHILDREN[case]
+    with on_the_way():
+        found = finding(simclock, checked({"c": guest, "client": shell("true")}, *events))
+    assert not found.startswith("passed")
