@@ -78,9 +78,8 @@ inline bool is_hidden_by_mount(const Guest& guest, const std::string& sent, cons
 inline bool has_results_in_memory(const Guest& guest) {
   const std::string folder = first_place_of(guest, guest.working_folder);
   return is_within(folder, "/dev") || is_within(folder, "/run") ||
-         std::ranges::any_of(guest.mounts, [&](const GuestMount& mount) {
-           return mount.in_memory() && is_within(folder, mount.path);
-         });
+         std::ranges::any_of(
+             guest.mounts, [&](const GuestMount& mount) { return mount.in_memory() && is_within(folder, mount.path); });
 }
 
 // Where in the bundle a guest's absolute path leads, if it lies among what the guest is given. It may not exist.

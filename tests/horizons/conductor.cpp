@@ -277,13 +277,10 @@ void Conductor::replay(bool are_lost) {
   await<Replayed>(silent.size());
   narrate("replayed");
   // The next fault takes a timeout to notice. A peer that had yet to hear a stand-in would turn back to the lost host.
-  for (const auto& stand_in : stand_ins) {
-    fibers->wait_until([&] { return stand_in.second->is_relay_asleep(); });
-  }
-  fibers->wait_until([this, now = fibers->steps()] {
+  fibers->wait_until([&] {
     return std::ranges::all_of(connections_, [&](const Connection& each) {
-      return !each.ends[0]->relay_thread.is_alive || !each.ends[1]->relay_thread.is_alive ||
-             each.wire.has_delivered(0, now);
+      const auto is_its_caller = [&](const auto& stand_in) { return stand_in.second == each.ends[0]; };
+      return std::ranges::none_of(stand_ins, is_its_caller) || each.wire.has_been_heard(0);
     });
   });
 }

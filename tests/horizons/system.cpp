@@ -14,7 +14,6 @@ namespace simclock::horizons {
 
 struct Wire::Way {
   struct Message {
-    uint64_t sent;
     uint64_t arrival;
     Bytes bytes;
   };
@@ -26,6 +25,7 @@ struct Wire::Way {
   std::deque<Message> messages;
   bool is_cut = false;
   bool is_noticed = false;
+  bool has_carried_a_word = false;
 };
 
 namespace {
@@ -57,7 +57,7 @@ class WireEnd final : public engine::PeerLink {
   [[nodiscard]] int descriptor() const override { return in_.descriptor; }
   void send(ByteView message) override {
     if (!out_.is_cut) {
-      out_.messages.push_back({fibers->steps(), fibers->draw_arrival(), {message.begin(), message.end()}});
+      out_.messages.push_back({fibers->draw_arrival(), {message.begin(), message.end()}});
     }
     fibers->step(__builtin_return_address(0));
   }
@@ -70,6 +70,7 @@ class WireEnd final : public engine::PeerLink {
       const Bytes bytes = std::move(in_.messages.front().bytes);
       in_.messages.pop_front();
       on_message(bytes);
+      in_.has_carried_a_word |= !bytes.empty();
     }
   }
 
@@ -128,11 +129,9 @@ void Wire::cut(size_t side, bool is_noticed) const {
   ways_[side]->is_cut = true;
 }
 
-bool Wire::has_delivered(size_t side, uint64_t step) const {
-  const Way& way = *ways_[1 - side];
-  return way.is_cut || way.messages.empty() || way.messages.front().sent > step;
-}
+bool Wire::has_been_heard(size_t side) const { return ways_[1 - side]->has_carried_a_word; }
 
+// NOLINTBEGIN(bugprone-macro-parentheses): the arguments are types.
 // The compiler keeps these names for itself, so only the assembler may see them.
 #define SIMCLOCK_ATOMIC(result, name, parameters, body)                     \
   result stepped_##name parameters asm("__atomic_" #name);                  \
@@ -151,6 +150,7 @@ bool Wire::has_delivered(size_t side, uint64_t step) const {
   SIMCLOCK_FETCH(Word, fetch_sub_##size, std::minus)                                                                 \
   SIMCLOCK_FETCH(Word, fetch_and_##size, std::bit_and)                                                               \
   SIMCLOCK_FETCH(Word, fetch_or_##size, std::bit_or)
+// NOLINTEND(bugprone-macro-parentheses)
 
 SIMCLOCK_ATOMICS(uint8_t, 1)
 SIMCLOCK_ATOMICS(uint32_t, 4)

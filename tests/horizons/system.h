@@ -24,8 +24,8 @@ class Wire {
   // The other side gets some of the messages that are under way. Then it learns of the break, if `is_noticed`.
   void cut(size_t side, bool is_noticed) const;
 
-  // Whether the other side has read all that this one had sent by that step.
-  [[nodiscard]] bool has_delivered(size_t side, uint64_t step) const;
+  // Whether the other side has read more than beats from this one.
+  [[nodiscard]] bool has_been_heard(size_t side) const;
 
   struct Way;
 

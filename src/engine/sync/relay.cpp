@@ -94,6 +94,10 @@ Relay::Relay(Exchange& exchange, const Plan& plan, uint32_t own_host, const Plan
     std::set<size_t> fellows;
     std::ranges::for_each(replays.fellows, [&](uint32_t host) { fellows.insert(index_of(host)); });
     stand_in_.emplace(peers_.size(), fellows, restored_at_);
+    // Any peer may have a waybill of the lost host's, even one that this relay never tells while it stands in.
+    for (Peer& peer : peers_) {
+      peer.is_owed_a_serial = true;
+    }
   }
 }
 
@@ -183,11 +187,7 @@ void Relay::tell_all(const Snapshot& now, const Send& send) {
 }
 
 Relay::Snapshot Relay::take_snapshot() {
-  const Instant idle_until = exchange_.idle_until();
-  Snapshot now{idle_until > skips_alone_until_ ? idle_until : std::min(idle_until, remote_idle_until_),
-               kNever,
-               {kNever, kNotStarted, kNever},
-               true};
+  Snapshot now{kNotStarted, kNever, {kNever, kNotStarted, kNever}, true};
   for (LocalIndex local = 0; local < local_.size(); ++local) {
     const ClockBoard& board = exchange_.board(exchange_.local_workers()[local]);
     local_[local] = {board.clock.load(), board.outlook()};
@@ -195,6 +195,9 @@ Relay::Snapshot Relay::take_snapshot() {
     now.outlook.include(local_[local].outlook);
     now.all_waiting &= local_[local].outlook.clock == local_[local].clock;
   }
+  // After the clocks, since one that shows a skip may be the last that this host tells for long.
+  const Instant idle_until = exchange_.idle_until();
+  now.idle_until = idle_until > skips_alone_until_ ? idle_until : std::min(idle_until, remote_idle_until_);
   now.looks_idle = now.outlook.next_event - now.clock > least_lookahead_ * kRoundsWorthSkipping;
   return now;
 }
@@ -328,6 +331,7 @@ void Relay::hear(uint32_t host, ByteView message) {
   }
   const ByteView encoded_receipt = take_bytes(message, header.receipt_bytes);
   peer.heard = std::max(peer.heard, header.serial);
+  latest_serial_clock_ = std::max(latest_serial_clock_, header.serial.clock);
   const ByteView for_fellows = take_bytes(message, header.is_for_fellow != 0 ? sizeof(ForFellows) : 0);
   hear_bookings(index, take_bytes(message, header.bookings * sizeof(Booking)));
   hear_waybills(take_bytes(message, header.waybills * sizeof(Waybill)));
@@ -436,6 +440,7 @@ void Relay::hear_news(ByteView items, uint64_t sightings, bool may_be_echoes) {
 void Relay::hear_waybills(ByteView waybills) {
   while (!waybills.empty()) {
     const auto waybill = load<Waybill>(take_bytes(waybills, sizeof(Waybill)).data());
+    latest_serial_clock_ = std::max(latest_serial_clock_, waybill.message.clock);
     if (waybill.to == own_host_) {
       MessageSerial& announced = peers_.at(index_of(waybill.from)).announced;
       announced = std::max(announced, waybill.message);

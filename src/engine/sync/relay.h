@@ -188,6 +188,7 @@ class Relay {
   Instant skips_alone_until_ = kNotStarted;
   uint32_t own_host_;
   uint64_t messages_told_ = 0;
+  Instant latest_serial_clock_ = kNotStarted;   // In any message or waybill that it has heard.
   std::vector<HeardSighting> heard_sightings_;  // By topic.
   std::vector<News> own_news_heard_;            // By local worker, as others have passed it back.
   KeptTraffic kept_;

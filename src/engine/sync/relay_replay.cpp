@@ -25,7 +25,7 @@ void Relay::feed(uint32_t host, network::CheckpointNumber since, const Send& sen
     tell_beyond(peer, now, send);
     tell(peer, now, send);
   }
-  Receipt receipt{.packets = kept_.received(index, since)};
+  Receipt receipt{.packets = kept_.received(index, since), .latest_clock = latest_serial_clock_};
   for (size_t at = 0; at < peer.workers.size(); ++at) {
     receipt.clocks.push_back(clock_to_show(peer, at));
   }

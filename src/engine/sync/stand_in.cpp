@@ -32,10 +32,10 @@ void StandIn::note_feed(size_t peer, Receipt receipt, Instant least_clock, bool 
   }
   if (!is_fellow(peer)) {
     survivors_clock_ = std::min(survivors_clock_.value_or(kNever), least_clock);
+    // Its workers may not have started yet.
+    latest_clock_ = std::max<std::optional<Instant>>(latest_clock_, std::max(least_clock, checkpoint_));
   }
-  // A survivor's workers may not have started yet.
-  latest_clock_ = std::max(latest_clock_,
-                           is_fellow(peer) ? receipt.latest_clock : std::optional(std::max(least_clock, checkpoint_)));
+  latest_clock_ = std::max(latest_clock_, receipt.latest_clock);
   // All fellows come to the same, so that they can share their skips.
   others_clock_ =
       std::min({others_clock_, survivors_clock_.value_or(kNever), receipt.survivors_clock.value_or(kNever)});

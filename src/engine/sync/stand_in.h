@@ -23,6 +23,8 @@ struct Receipt {
   // A fellow has taken nothing. It tells the least and the latest clock of the survivors that have fed it; and if it is
   // a branch of the host tree, the packets that survivors beyond it had taken from there.
   std::optional<Instant> survivors_clock;
+  // A survivor tells the latest clock of a MessageSerial here. The lost host may have agreed to a skip that no survivor
+  // had, and the stand-in's serials count only once they are later than all of that host's.
   std::optional<Instant> latest_clock;
   std::vector<uint64_t> packets_beyond;
   SIMCLOCK_FIELDS(clocks, packets, survivors_clock, latest_clock, packets_beyond)

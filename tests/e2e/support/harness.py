@@ -96,7 +96,8 @@ class Run:
     def __init__(self, tool, folder, words, wrapper=()):
         self.tool = tool
         self.dir = folder
-        tool.results.add(Path(tool.folder, folder))
+        if folder is not None:
+            tool.results.add(Path(tool.folder, folder))
         self._log = tool.fresh_path("log")
         with self._log.open("wb") as log:
             self.process = tool.spawn(words, wrapper, stdout=log, stderr=subprocess.STDOUT)

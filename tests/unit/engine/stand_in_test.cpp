@@ -31,6 +31,13 @@ TEST(AStandIn, IsNotPastTheLossAtOnceIfTheSurvivorsHadYetToStart) {
   EXPECT_TRUE(stand_in.is_past_the_loss(kBeforeTheSkip + StandIn::kLongestOverlap));
 }
 
+TEST(AStandIn, OutlastsTheSerialsOfALostHostThatAloneHadAgreedToASkip) {
+  StandIn stand_in(1, {}, kStart);
+  stand_in.note_feed(0, {.clocks = {kBeforeTheSkip}, .latest_clock = kAfterTheSkip}, kBeforeTheSkip, true);
+  EXPECT_FALSE(stand_in.is_past_the_loss(kAfterTheSkip));
+  EXPECT_TRUE(stand_in.is_past_the_loss(kAfterTheSkip + StandIn::kLongestOverlap));
+}
+
 TEST(AStandIn, TellsItsFellowsOfTheFirstSurvivorAndOfTheLast) {
   StandIn first(3, {2}, kStart);
   first.note_feed(0, {.clocks = {kAfterTheSkip}}, kBeforeTheSkip, false);
