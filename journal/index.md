@@ -21,6 +21,7 @@ This page is written by tools/index-journal.
 - [corvid-repair on forty hosts](decisions/cluster/corvid-repair-on-forty-hosts.md)
 - [corvid-store on forty hosts](decisions/cluster/corvid-store-on-forty-hosts.md)
 - [A run that needs no machine](decisions/cluster/detached-runs.md)
+- [The files of an ended run are mended without a coordinator](decisions/cluster/ended-runs-need-no-coordinator.md)
 - [Files by content](decisions/cluster/files-by-content.md)
 - [Keeping a real store's data on disk](decisions/cluster/files-on-disk.md)
 - [Hosts that come and go](decisions/cluster/hosts-that-come-and-go.md)
@@ -80,6 +81,7 @@ This page is written by tools/index-journal.
 - [Letting an idle core take a busy one's guests](decisions/engine/pools-of-cores.md)
 - [Promises to be quiet between hosts](decisions/engine/promises-between-hosts.md)
 - [Workers with little to do, and microseconds of lookahead](decisions/engine/quiet-promises.md)
+- [Schedules of horizons](decisions/engine/schedules-of-horizons.md)
 - [Skipping idle time past a silent host](decisions/engine/skipping-past-a-silent-host.md)
 - [What a window buys, against fixed slices](decisions/engine/slice-sizing.md)
 - [Starting wide, and moving to fewer cores](decisions/engine/starting-wide.md)
@@ -261,6 +263,7 @@ This page is written by tools/index-journal.
 - [A fetch of guests' files failed when hosts restarted in turn](bugs/cluster/bug-a-fetch-wrote-off-a-host-for-good.md)
 - [An ended run that was freed could not regain its copies](bugs/cluster/bug-a-freed-run-could-not-regain-its-copies.md)
 - [A full cluster expelled a sound host, or lost its majority](bugs/cluster/bug-a-full-cluster-expelled-a-sound-host.md)
+- [A grown pack of whole stripes kept its extra bytes](bugs/cluster/bug-a-grown-pack-of-whole-stripes-kept-its-extra-bytes.md)
 - [A coordinator that one host still heard held up the run](bugs/cluster/bug-a-half-cut-coordinator-held-the-run.md)
 - [A drain or Ctrl-C in the last 100 ms hung the run](bugs/cluster/bug-a-held-worker-finished.md)
 - [A host could not be added again at a new address](bugs/cluster/bug-a-host-could-not-be-added-at-a-new-address.md)
@@ -297,6 +300,7 @@ This page is written by tools/index-journal.
 - [The cluster file of `attach` or `collect` changed the next `resume`](bugs/cluster/bug-a-readers-cluster-file-changed-the-next-resume.md)
 - [A host that `hosts add` had refused counted in the majority](bugs/cluster/bug-a-refused-host-counted-in-the-majority.md)
 - [A refused resume stopped a detached run](bugs/cluster/bug-a-refused-resume-stopped-a-detached-run.md)
+- [A refused round passed for the last checkpoint](bugs/cluster/bug-a-refused-round-passed-for-the-last-checkpoint.md)
 - [A run that was refused stayed on its hosts](bugs/cluster/bug-a-refused-run-stayed-on-its-hosts.md)
 - [A replay that was rehearsed gave two checkpoints one number](bugs/cluster/bug-a-rehearsed-replay-reused-a-checkpoints-number.md)
 - [A repair copied part of a growing log, and its keeper was left out](bugs/cluster/bug-a-repair-copied-a-growing-log.md)
@@ -305,6 +309,7 @@ This page is written by tools/index-journal.
 - [A restarted coordinator drained itself for ever](bugs/cluster/bug-a-restarted-coordinator-drained-itself-for-ever.md)
 - [A `resume` lost to the coordinator that it had stopped](bugs/cluster/bug-a-resume-lost-to-the-coordinator-that-it-stopped.md)
 - [A `resume` was outbid by the recovery that it had caused](bugs/cluster/bug-a-resume-was-outbid-by-a-recovery.md)
+- [A resumed run kept a warning of too few copies](bugs/cluster/bug-a-resumed-run-kept-a-warning-of-too-few-copies.md)
 - [A run from a state counted another run's archive](bugs/cluster/bug-a-run-from-a-state-counted-another-runs-archive.md)
 - [A run from a state had one file for both copies](bugs/cluster/bug-a-run-from-a-state-had-one-file-for-both-copies.md)
 - [A run on one host called its state's records saved](bugs/cluster/bug-a-run-on-one-host-inherited-saved-records.md)
@@ -425,9 +430,11 @@ This page is written by tools/index-journal.
 - [A detached run stood still, though a command had found its moved hosts](bugs/cluster/bug-moved-hosts-were-not-told-of-each-other.md)
 - [Upgraded agents left a detached run that no build could resume](bugs/cluster/bug-new-agents-rewrote-an-old-builds-votes.md)
 - [Nothing renewed the parity of an ended run's logs](bugs/cluster/bug-nothing-renewed-an-ended-runs-parity.md)
+- [Nothing reread an ended run's files](bugs/cluster/bug-nothing-reread-an-ended-runs-files.md)
 - [One host whose workers kept dying used up the run's tries](bugs/cluster/bug-one-bad-host-used-up-the-tries.md)
 - [One shared folder counted as two archives](bugs/cluster/bug-one-folder-counted-as-two-archives.md)
 - [`attach` called something saved that only one host could prove](bugs/cluster/bug-one-hosts-proof-counted-as-two.md)
+- [One lost final file kept the others uncopied](bugs/cluster/bug-one-lost-final-file-kept-the-others-uncopied.md)
 - [One lost host filled the survivors' disks in turn, and the run failed for good](bugs/cluster/bug-one-lost-host-fills-the-other-disks.md)
 - [A host with another version of a program could end a recovery](bugs/cluster/bug-one-other-program-ended-a-recovery.md)
 - [Drains or losses left all copies in one rack, with no warning](bugs/cluster/bug-one-rack-was-left-without-a-warning.md)
@@ -478,6 +485,7 @@ This page is written by tools/index-journal.
 - [With `copies: 3`, three voters saved on two disks after a cut](bugs/cluster/bug-three-voters-saved-on-two.md)
 - [Tight disks cost more speed and checkpoints than they needed](bugs/cluster/bug-tight-disks-cost-speed-and-checkpoints.md)
 - [The summary claimed two copies too soon](bugs/cluster/bug-two-copies-were-claimed-too-soon.md)
+- [Two damaged copies were not pieced together](bugs/cluster/bug-two-damaged-copies-were-not-pieced-together.md)
 - [Two `resume` commands both failed](bugs/cluster/bug-two-resumes-both-failed.md)
 - [A host that could not run a guest was found only when its workers died](bugs/cluster/bug-unfit-hosts-failed-in-the-run.md)
 - [`--until` could lie before the state of `--from`](bugs/cluster/bug-until-before-the-state.md)
@@ -492,6 +500,7 @@ This page is written by tools/index-journal.
 - [A far client all but stopped a data centre that was split among hosts](bugs/engine/bug-a-far-client-stopped-a-split-data-centre.md)
 - [A fast plan kept guests on a disk that was filling](bugs/engine/bug-a-fast-plan-kept-a-disk-full.md)
 - [A lost host ran on past its stand-in's feed](bugs/engine/bug-a-lost-host-ran-on-past-its-feed.md)
+- [A mute stand-in settled no waybill](bugs/engine/bug-a-mute-stand-in-settled-no-waybill.md)
 - [A short pause of a host lost `when` events](bugs/engine/bug-a-pause-lost-when-events.md)
 - [A quiet stand-in did not leave its checkpoint](bugs/engine/bug-a-quiet-stand-in-never-left-its-checkpoint.md)
 - [A released worker ran on an old permit](bugs/engine/bug-a-released-worker-ran-on-an-old-permit.md)
@@ -499,6 +508,7 @@ This page is written by tools/index-journal.
 - [A replay was over before it began](bugs/engine/bug-a-replay-was-over-before-it-began.md)
 - [A skip let a worker pass its horizon](bugs/engine/bug-a-skip-raised-a-stale-booking.md)
 - [A skip stopped a run before its `--until`](bugs/engine/bug-a-skip-stopped-a-run-before-its-instant.md)
+- [A skip to the end was never told](bugs/engine/bug-a-skip-to-the-end-was-never-told.md)
 - [A stand-in forgot what it had sent](bugs/engine/bug-a-stand-in-forgot-what-it-had-sent.md)
 - [A run that starts on busy cores stays narrow](bugs/engine/bug-a-start-on-busy-cores-stays-narrow.md)
 - [A survivor kept a lost host's link after the replay](bugs/engine/bug-a-survivor-kept-a-lost-hosts-link.md)
@@ -522,10 +532,12 @@ This page is written by tools/index-journal.
 - [Beside a copy of one disk, nobody took a run over](bugs/files/bug-a-copied-disk-stopped-all-takeovers.md)
 - [A copy that was made in mid-run did not read](bugs/files/bug-a-copy-made-in-mid-run-did-not-read.md)
 - [A deep mount killed a VM's worker](bugs/files/bug-a-deep-mount-killed-a-vms-worker.md)
+- [A direct write that failed had met no fault](bugs/files/bug-a-failed-direct-write-met-no-fault.md)
 - [A failed disk took the page cache from the sound ones](bugs/files/bug-a-failed-disk-took-the-whole-cache.md)
 - [A failed sync at a run's end was forgotten](bugs/files/bug-a-failed-sync-at-the-end-was-forgotten.md)
 - [A fetch gave up though each block had a sound copy](bugs/files/bug-a-fetch-gave-up-though-each-block-was-sound.md)
 - [A final file that had grown counted as a copy](bugs/files/bug-a-final-file-that-had-grown-counted-as-a-copy.md)
+- [A folder's sync skipped the pages that were written early](bugs/files/bug-a-folders-sync-skipped-early-writes.md)
 - [A full disk took new names, and fallocate forgot a size](bugs/files/bug-a-full-disk-took-new-names.md)
 - [A guest's link displaced the user's folder](bugs/files/bug-a-guests-link-displaced-the-users-folder.md)
 - [A disk that a `when` or a pick healed stayed stalled](bugs/files/bug-a-healed-disk-stayed-stalled.md)
@@ -549,6 +561,8 @@ This page is written by tools/index-journal.
 - [A slow disk outlasted its `for`](bugs/files/bug-a-slow-disk-outlasted-its-for.md)
 - [A stalled disk held no process](bugs/files/bug-a-stalled-disk-held-no-process.md)
 - [A power loss took an `fallocate` that ext4 had committed](bugs/files/bug-a-synced-fallocate-was-lost.md)
+- [A VM's further disk was found too small only in the run](bugs/files/bug-a-vms-disk-was-found-too-small-late.md)
+- [A VM's results had a stray folder](bugs/files/bug-a-vms-results-had-a-stray-folder.md)
 - [A VM's results lacked a volume](bugs/files/bug-a-vms-results-lacked-a-volume.md)
 - [An earlier release's equal files could not be fetched](bugs/files/bug-an-earlier-releases-equal-files-could-not-be-fetched.md)
 - [An emptied disk kept an old second place](bugs/files/bug-an-emptied-disk-kept-an-old-second-place.md)
@@ -605,6 +619,7 @@ This page is written by tools/index-journal.
 - [A later hint lost pages that had been written](bugs/files/bug-later-hint-lost-written-pages.md)
 - [Links in a results folder made commands change files outside it](bugs/files/bug-links-in-results.md)
 - [The summary listed flipped bits that the file did not have](bugs/files/bug-listed-flips-were-not-in-the-file.md)
+- [Many `files` slowed each start of a container](bugs/files/bug-many-files-slowed-each-start.md)
 - [`mlock` gave `EFAULT` where Linux gives `ENOMEM`](bugs/files/bug-mlock-gave-the-error-of-madvise.md)
 - [A command whose folder was moved wrote into the next one at that path](bugs/files/bug-moved-folder-was-written-by-its-path.md)
 - [Names led out of a received folder](bugs/files/bug-names-led-out-of-a-received-folder.md)
@@ -805,6 +820,7 @@ This page is written by tools/index-journal.
 
 - [A restored fork got its parent's page](bugs/memory/bug-a-restored-fork-got-its-parents-page.md)
 - [Shared memory did not count against `memory`](bugs/memory/bug-shared-memory-was-not-counted.md)
+- [The OOM killer did not wait for a victim in a sync](bugs/memory/bug-the-oom-killer-did-not-wait-for-a-sync.md)
 - [The OOM killer took every process for one deleted file](bugs/memory/bug-the-oom-killer-took-every-process.md)
 
 ## bugs/network
@@ -941,6 +957,7 @@ This page is written by tools/index-journal.
 - [A key deep in an archive on a host reached the guests](bugs/scenario/bug-a-key-deep-in-a-hosts-archive-passed.md)
 - [A key deep in an image's archive reached the guests](bugs/scenario/bug-a-key-deep-in-an-images-archive-passed.md)
 - [A later crash rewrote an earlier start](bugs/scenario/bug-a-later-crash-rewrote-a-start.md)
+- [A later fault rewrote an earlier start, where either had a `when`](bugs/scenario/bug-a-later-fault-rewrote-a-start-with-a-when.md)
 - [A later pick seemed to change a state's past](bugs/scenario/bug-a-later-pick-changed-a-states-past.md)
 - [A name moved to an address that its guest did not have](bugs/scenario/bug-a-name-moved-without-its-guest.md)
 - [A Shadow host's processes with one `start_time` raced](bugs/scenario/bug-a-shadow-hosts-processes-raced.md)
@@ -1007,6 +1024,7 @@ This page is written by tools/index-journal.
 - [Added runs dropped the columns of earlier ones](bugs/study/bug-added-runs-dropped-columns.md)
 - [Added runs spoke for the whole study](bugs/study/bug-added-runs-spoke-for-a-study.md)
 - [An addition to a study changed the hosts of its waiting runs](bugs/study/bug-addition-changed-the-hosts-of-waiting-runs.md)
+- [Another shell's checker spoiled a study](bugs/study/bug-another-shells-checker-spoiled-a-study.md)
 - [A checker on PATH was no input of its study](bugs/study/bug-checker-on-the-path-was-no-input.md)
 - [`discard` of a study took other runs](bugs/study/bug-discard-of-a-study-took-other-runs.md)
 - [Transfers that began on the same nanosecond still lost other segments than Linux's](bugs/study/bug-equal-starts-still-lost-other-segments.md)
@@ -1020,6 +1038,7 @@ This page is written by tools/index-journal.
 - [A moved study's unfinished run lost its checker](bugs/study/bug-moved-study-lost-its-checker.md)
 - [`null` reached guests as text, and blank values became `null`](bugs/study/bug-null-was-read-as-text.md)
 - [A failure with pinned guests could not be repeated or shrunk](bugs/study/bug-pinned-guests-could-not-be-shrunk.md)
+- [`${PWD}` tied a study to one folder](bugs/study/bug-pwd-tied-a-study-to-one-folder.md)
 - [A refused command changed a study](bugs/study/bug-refused-command-changed-a-study.md)
 - [A refused study left an empty folder](bugs/study/bug-refused-study-left-a-folder.md)
 - [A finished study passed with another value of a variable](bugs/study/bug-resume-passed-with-another-variable.md)
@@ -1065,12 +1084,16 @@ This page is written by tools/index-journal.
 ## bugs/verdict
 
 - [A check passed on a history with gaps](bugs/verdict/bug-a-check-passed-on-a-history-with-gaps.md)
+- [A child's own signal was taken for its script's](bugs/verdict/bug-a-childs-own-signal-was-taken-for-its-scripts.md)
 - [A client that was paused until its `stop` passed](bugs/verdict/bug-a-client-paused-until-its-stop-passed.md)
 - [A key deep in an archive was sent to the guests](bugs/verdict/bug-a-key-deep-in-a-sent-archive-passed.md)
 - [A later kill undid a failure](bugs/verdict/bug-a-kill-undid-a-failure.md)
 - [A reporter's child died unseen](bugs/verdict/bug-a-reporters-child-died-unseen.md)
 - [A server that never came up counted as heard](bugs/verdict/bug-a-server-that-never-came-up-counted.md)
+- [A server's failures were misjudged](bugs/verdict/bug-a-servers-failures-were-misjudged.md)
 - [A slow disk changed how an exit was judged](bugs/verdict/bug-a-slow-disk-changed-how-an-exit-was-judged.md)
+- [A VM's torn disk took a history unseen](bugs/verdict/bug-a-torn-write-cache-took-a-history.md)
+- [A VM's second boot failed the run](bugs/verdict/bug-a-vms-second-boot-failed-the-run.md)
 - [An empty match hid a line's later numbers](bugs/verdict/bug-an-empty-match-hid-later-numbers.md)
 - [What a kernel answered by itself left before the work on it had passed](bugs/verdict/bug-answers-left-before-their-work.md)
 - [An assertion was dated by a later report](bugs/verdict/bug-assertion-had-a-later-time.md)
@@ -1093,6 +1116,7 @@ This page is written by tools/index-journal.
 - [`Infinity` in an assertion's details failed its check](bugs/verdict/bug-infinity-in-details-failed-a-check.md)
 - [A sum of large whole numbers was rounded](bugs/verdict/bug-large-sum-was-rounded.md)
 - [A second number in a line was dropped in silence](bugs/verdict/bug-later-number-in-a-line-was-dropped.md)
+- [Links were judged by their first folder](bugs/verdict/bug-links-were-judged-by-their-first-folder.md)
 - [Locks did not reach other machines, and their errors passed for success](bugs/verdict/bug-locks-did-not-reach-other-machines.md)
 - [A lost `metrics.json` beside a wrong summary passed `verify`](bugs/verdict/bug-lost-metrics-file-passed-verify.md)
 - [A metric read a number that a signal had cut short](bugs/verdict/bug-metric-cut-by-a-signal.md)
@@ -1111,6 +1135,8 @@ This page is written by tools/index-journal.
 - [A state hid a lost history from a new done line](bugs/verdict/bug-state-hid-a-lost-history-from-a-new-done-line.md)
 - [A saved state refused a new check of assertions](bugs/verdict/bug-state-refused-an-assertion-check.md)
 - [A stuck client with a `stop` was overlooked, and a helper was not](bugs/verdict/bug-stopped-client-was-overlooked.md)
+- [The first `done` line ended a report](bugs/verdict/bug-the-first-done-line-ended-the-report.md)
+- [A paused VM's client felt a signal that it ignored](bugs/verdict/bug-two-ignored-signals-counted-as-one-felt.md)
 - [Damage that nobody read counted as applied](bugs/verdict/bug-unread-damage-counted-as-applied.md)
 - [Verdicts that looked better than the run](bugs/verdict/bug-verdicts-looked-better-than-the-run.md)
 
@@ -1122,6 +1148,7 @@ This page is written by tools/index-journal.
 - [A new image took a VM's moved folder](bugs/vm/bug-a-new-image-took-a-moved-folder.md)
 - [A restored VM read another worker's page](bugs/vm/bug-a-restored-vm-read-another-workers-page.md)
 - [A second place hid a VM's folder from the results](bugs/vm/bug-a-second-place-hid-a-folder-from-the-results.md)
+- [A signal with an impossible stack vanished](bugs/vm/bug-a-signal-with-an-impossible-stack-vanished.md)
 - [A VM could not open its output to read as well](bugs/vm/bug-a-vm-could-not-open-its-output-to-read.md)
 - [A VM faulted on an access that was not made](bugs/vm/bug-a-vm-faulted-on-an-access-that-was-not-made.md)
 - [A VM that rewrote its disk filled its host's](bugs/vm/bug-a-vm-kept-removed-packs-open.md)
@@ -1138,6 +1165,7 @@ This page is written by tools/index-journal.
 - [In a VM, a write parted a file from its hard links](bugs/vm/bug-a-vms-write-parted-hard-links.md)
 - [A file of an earlier VM recipe stayed in the build folder](bugs/vm/bug-an-earlier-recipes-file-stayed-in-the-build.md)
 - [A VM's export looked in the wrong folder of the overlay](bugs/vm/bug-an-export-looked-in-the-wrong-folder.md)
+- [A VM counted damage as read too soon](bugs/vm/bug-damage-counted-as-read-too-soon.md)
 - [A VM's ext4 confirmed writes that it had not saved](bugs/vm/bug-ext4-confirmed-writes-after-errors.md)
 - [A fork that failed for lack of memory panicked a VM](bugs/vm/bug-failed-fork-panicked-a-vm.md)
 - [A VM that was killed with a full disk came back read-only](bugs/vm/bug-full-vm-disk-came-back-read-only.md)
@@ -1231,6 +1259,7 @@ This page is written by tools/index-journal.
 - [Tests changed in 0.14.0](releases/tests-changed-in-0.14.0.md)
 - [Tests changed in 0.15.0, and the reviews of its parts](releases/tests-changed-in-0.15.0.md)
 - [Tests changed in 0.16.0](releases/tests-changed-in-0.16.0.md)
+- [Tests changed in 0.17.0](releases/tests-changed-in-0.17.0.md)
 - [The tests that were changed for 0.7.0](releases/tests-changed-in-0.7.0.md)
 - [What the fixes since 0.9.0 cost](releases/what-the-fixes-since-0.9.0-cost.md)
 - [Winning back speed](releases/winning-back-speed.md)
