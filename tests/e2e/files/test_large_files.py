@@ -12,6 +12,7 @@ import pytest
 
 from support.disk_faults import DiskFault
 from support.harness import SIMCLOCK, Run, wait_for
+from support.python_guests import python
 
 MIB = 1 << 20
 DATA = random.Random(1).randbytes(2 * MIB + 5)
@@ -194,3 +195,17 @@ def test_a_file_that_does_not_fit_is_refused_and_leaves_nothing(simclock, data):
     said = simclock.spawn(words, wrapper, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).communicate()[0]
     assert f"cannot keep its copy of {simclock.folder}/data" in said and "No space left" in said
     assert said.splitlines()[-1] == "2"
+
+
+@pytest.mark.parametrize("start", [b"", b"header"])
+def test_files_that_differ_only_in_their_last_zeros_are_mapped_whole(simclock, start):
+    sizes = {"short": 2 * MIB, "long": 3 * MIB}
+    for name, size in sizes.items():
+        (simclock.folder / name).write_bytes(start.ljust(size, b"\0"))
+    script = """
+for name in ("short", "long"):
+    mapped = mmap.mmap(os.open(name, os.O_RDONLY), 0, prot=mmap.PROT_READ)
+    print(len(mapped), mapped[-1])
+"""
+    run = simclock.run({"duration": "5s", "guests": {"a": {"files": list(sizes), "run": python(script)}}})
+    assert run.stdout("a") == "".join(f"{size} 0\n" for size in sizes.values())

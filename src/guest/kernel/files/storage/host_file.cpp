@@ -89,7 +89,8 @@ std::string_view HostFile::read_sent_sums(const ContentId& id) const {
   const MutableByteView answer = guest::sightings::make_room(
       Sighting::Kind::kBlockSums, path_,
       sizeof(Summary) + table.size() + (last.first_sum + last.end_block - last.first_block) * sizeof(uint64_t));
-  const Summary summary{.size = id.size, .checksum = id.low, .stretches = stretches.size()};
+  // The id's hash alone is the same for files that differ only in the zeros at their end.
+  const Summary summary{.size = id.size, .checksum = hash64(bytes_of(id)), .stretches = stretches.size()};
   uint8_t* const all_sums = copy_bytes(table, copy_bytes(bytes_of(summary), answer.data()));
   ContentSummer summer;
   for (const auto& [first, end, first_sum] : stretches) {
