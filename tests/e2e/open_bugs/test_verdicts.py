@@ -44,3 +44,14 @@ def test_a_lost_child_is_no_pass(simclock, case):
     with on_the_way():
         found = finding(simclock, checked({"c": guest, "client": shell("true")}, *events))
     assert not found.startswith("passed")
+
+
+@open_bug("a wrapper that raises its child's signal again is taken to have crashed")
+@pytest.mark.parametrize("kind", ["vm", "process"])
+def test_a_script_may_kill_a_helper_that_runs_under_timeout(simclock, kind):
+    script = "timeout 9 sh -c 'echo $$ >pid; exec sleep 8' & sleep 1; kill $(cat pid); wait"
+    with on_the_way():
+        bare = finding(simclock, checked({"c": shell(script.removeprefix("timeout 9 "), kind=kind)}))
+        assert bare.startswith("passed")
+        found = finding(simclock, checked({"c": shell(script, kind=kind)}))
+    assert found.startswith("passed")
