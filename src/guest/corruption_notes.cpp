@@ -12,6 +12,7 @@ void CorruptionNotes::watch(Place byte) {
     note_(events::kDamageNote);
   }
   unread_.emplace(first_of(byte), damages_ - 1);
+  flipped_.insert(first_of(byte));
 }
 
 void CorruptionNotes::on_flip(std::string_view path, uint64_t bit) {
@@ -29,6 +30,22 @@ bool CorruptionNotes::has_unread_in(Place place) const {
   return next != unread_.end() && next->first < end_of(place);
 }
 
+std::vector<CorruptionNotes::Place> CorruptionNotes::unread() const {
+  std::vector<Place> bytes;
+  for (const auto& [byte, damage] : unread_) {
+    bytes.push_back(place_of(byte));
+  }
+  return bytes;
+}
+
+std::vector<CorruptionNotes::Place> CorruptionNotes::flipped_in(Place first, Place end) const {
+  std::vector<Place> bytes;
+  for (auto byte = flipped_.lower_bound(first_of(first)); byte != flipped_.end() && *byte < first_of(end); ++byte) {
+    bytes.push_back(place_of(*byte));
+  }
+  return bytes;
+}
+
 void CorruptionNotes::on_read(Place place) {
   while (has_unread_in(place)) {
     const uint32_t damage = unread_.lower_bound(first_of(place))->second;
@@ -43,6 +60,7 @@ void CorruptionNotes::on_overwrite(Place place) {
 
 void CorruptionNotes::on_emptied(uint64_t disk) {
   unread_.erase(unread_.lower_bound({disk, 0, 0}), unread_.lower_bound({disk + 1, 0, 0}));
+  flipped_.erase(flipped_.lower_bound({disk, 0, 0}), flipped_.lower_bound({disk + 1, 0, 0}));
 }
 
 }  // namespace simclock::guest

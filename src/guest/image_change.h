@@ -4,10 +4,13 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <set>
 #include <string>
 
+#include "base/bytes.h"
+#include "guest/corruption_notes.h"
 #include "guest/kernel/files/standard_files.h"
 #include "scenario/guest_paths.h"
 
@@ -24,6 +27,23 @@ inline std::set<std::string> paths_laid_over_images(const scenario::Guest& guest
     paths.insert(scenario::first_place_of(guest, path.lexically_normal()));
   }
   return paths;
+}
+
+// A new `run` alone lays the same image under the guest again, and damage must outlast that.
+inline bool ever_changes_image(const scenario::Guest& guest) {
+  return std::ranges::any_of(guest.renewals, [&](const scenario::Renewal& renewal) {
+    return !renewal.image.empty() && renewal.image != guest.image;
+  });
+}
+
+// Damage is none of the guest's writing, so a copy's piece at `offset` takes the image's bytes where it was hit.
+inline void overlook_flips(std::span<const CorruptionNotes::Place> flips, uint64_t offset, Bytes& copy,
+                           ByteView given) {
+  const uint64_t end = offset + std::min(copy.size(), given.size());
+  for (auto flip = std::ranges::lower_bound(flips, offset, {}, &CorruptionNotes::Place::offset);
+       flip != flips.end() && flip->offset < end; ++flip) {
+    copy[flip->offset - offset] = given[flip->offset - offset];
+  }
 }
 
 struct ModeAndOwner {

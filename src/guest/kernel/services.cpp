@@ -30,8 +30,6 @@ constexpr Duration kBetweenLooksAtTheDying = 10ms;
 // A program brings these on itself, so a death by one needs no event to explain it.
 constexpr std::array kOwnSignals{SIGABRT, SIGSEGV, SIGBUS,  SIGFPE,    SIGILL,  SIGTRAP, SIGSYS,
                                  SIGPIPE, SIGALRM, SIGPROF, SIGVTALRM, SIGXCPU, SIGXFSZ, SIGIO};
-// These ask a process to leave, which may take it any time.
-constexpr std::array kRequestsToLeave{SIGTERM, SIGINT, SIGQUIT};
 
 // A terminal sends these too, which only the family itself can have made.
 constexpr std::array kSignalsOfScripts{SIGHUP, SIGINT, SIGTERM};

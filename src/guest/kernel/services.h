@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bitset>
 #include <csignal>
 #include <map>
@@ -17,6 +18,9 @@
 #include "guest/kernel/restarts.h"
 
 namespace simclock::kernel {
+
+// These ask a process to leave, which may take it any time.
+inline constexpr std::array kRequestsToLeave{SIGTERM, SIGINT, SIGQUIT};
 
 // The mind of a guest's init: when each of the scenario's processes starts, stops and starts again, whether the guest
 // is ready, and whether a process ended as the scenario expects. It runs nothing itself, so process guests and VMs
@@ -80,8 +84,9 @@ class Services {
   void on_signal_ignored(size_t process, int signal);
   // It, or something that it has started, has not ignored a signal from another of the scenario's processes.
   void on_signal_from_another(size_t process, int signal);
-  // Something that it has started in its present life dies of a signal. None of its family has sent that, but for the
-  // victim to itself alone. `is_own` says that it has done so, or for SIGPIPE that it wrote to a broken TCP connection.
+  // Something that it has started in its present life dies of a signal, or leaves at another family's request. None of
+  // its family has sent that, but for the victim to itself: alone, or as a crash. `is_own` says that it has done so, or
+  // for SIGPIPE that it wrote to a broken TCP connection.
   void on_child_killed(size_t process, int signal, bool is_own);
   // See events::UndoneNote.
   void on_changes_lost(const guest::Authors& authors);

@@ -39,6 +39,14 @@ bool is_busy(const Thread* thread) {
   return thread->runnable() || thread->step == Step::kPagedIn || thread->on_signal() == OnSignal::kIgnore;
 }
 
+// A script may end its child in any way. But a child that raises a crash's signal has crashed, whoever else sent it.
+bool is_ended_by_kin(const Process& child, int signal) {
+  constexpr std::array kSignalsOfCrashes{SIGABRT, SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS};
+  const bool has_crashed =
+      (child.own_signals & signal_bit(signal)) != 0 && std::ranges::count(kSignalsOfCrashes, signal) > 0;
+  return (child.signals_from_kin & signal_bit(signal)) != 0 && !has_crashed;
+}
+
 // It will be dropped, or will only stop the process.
 bool goes_unfelt(const Process& target, int signal) {
   const Disposition disposition = disposition_of(target, signal);
@@ -277,6 +285,7 @@ void Supervisor::on_signal_sent(uint32_t origin, Process& target, int signal, bo
   } else if (origin == target.origin) {
     target.signals_from_kin |= signal_bit(signal);
   } else if (powered_ && !target.exit_status && !is_of_earlier_life(target) && !goes_unfelt(target, signal)) {
+    target.sent_away_by = std::ranges::count(kRequestsToLeave, signal) > 0 ? signal : target.sent_away_by;
     services_.on_signal_from_another(target.origin, signal);
   }
 }
@@ -287,8 +296,11 @@ void Supervisor::on_death(const Process& process, int status) {
   }
   if (const auto own = running_.find(process.pid); own != running_.end()) {
     services_.on_death(own->second, status);
-  } else if (WIFSIGNALED(status) && (process.signals_from_kin & signal_bit(WTERMSIG(status))) == 0 &&
-             !is_of_earlier_life(process)) {
+  } else if (is_of_earlier_life(process)) {
+    return;
+  } else if (process.sent_away_by != 0) {
+    services_.on_child_killed(process.origin, process.sent_away_by, /*is_own=*/false);
+  } else if (WIFSIGNALED(status) && !is_ended_by_kin(process, WTERMSIG(status))) {
     services_.on_child_killed(process.origin, WTERMSIG(status),
                               (process.own_signals & signal_bit(WTERMSIG(status))) != 0);
   }

@@ -171,7 +171,8 @@ void VmFolder::renew(const scenario::Renewal& renewal, scenario::Version version
 }
 
 VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, const kernel::NameServer::State& names, uint64_t seed,
-                              BootPurpose purpose, std::string kept_sectors) {
+                              BootPurpose purpose, std::string kept_sectors,
+                              std::vector<guest::CorruptionNotes::Place> damage) {
   const std::string life = fmt::format("{} {}", guest.name, ++boots_);
   const scenario::VmOutlook outlook = scenario::outlook_of_vm(guest::world().scenario(), guest);
   const uint64_t names_fault_seed = Random(outlook.fault_seed_of_names, "dns " + life).next();
@@ -190,7 +191,8 @@ VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, const kernel::NameSe
                                                                            seed, names_fault_seed, id_})
                                                : std::nullopt,
                         outlook.has_quota,
-                        {written.begin(), written.end()}},
+                        {written.begin(), written.end()},
+                        std::move(damage)},
                        id_, versions_.present, LowerTree(id_, versions_, etc_files(id_, guest)),
                        std::move(kept_sectors), written_copies_),
             BoardDisks(disks_, queues)};

@@ -37,7 +37,7 @@ class VmFolder {
   void renew(const scenario::Renewal& renewal, scenario::Version version);
   // `guest` holds the processes' times for this boot.
   Boot boot(const scenario::Guest& guest, const kernel::NameServer::State& names, uint64_t seed, BootPurpose purpose,
-            std::string kept_sectors);
+            std::string kept_sectors, std::vector<guest::CorruptionNotes::Place> damage);
   // A kernel that goes on from its saved memory.
   [[nodiscard]] std::unique_ptr<KernelProcess> resume(ByteSource& image) const;
 

@@ -9,6 +9,7 @@
 #include "events/timeline.h"
 #include "guest/corruption_notes.h"
 #include "guest/guest.h"
+#include "guest/image_change.h"
 #include "guest/kernel/cpu/hidden_load.h"
 #include "guest/kernel/net/ip/ip_header.h"
 #include "guest/kernel/services.h"
@@ -272,6 +273,9 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
         board_ ? board_->cut_power() : void();
         tear_writes();
         power_off();
+        if (std::exchange(may_have_lost_damage_, false)) {
+          boot_for_chore(BootPurpose::kFindLostDamage);
+        }
         return corrupt_while_off();
       case EventKind::kPause:
       case EventKind::kResume:
@@ -436,9 +440,18 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
     usage_at_boot_.reset();
   }
 
+  [[nodiscard]] std::vector<guest::CorruptionNotes::Place> damage_for(BootPurpose purpose) const {
+    if (purpose == BootPurpose::kChangeImage && guest::ever_changes_image(spec())) {
+      return corruption_notes_.flipped_in({.disk = 0}, {.disk = 1});
+    }
+    return purpose == BootPurpose::kFindLostDamage ? corruption_notes_.unread()
+                                                   : std::vector<guest::CorruptionNotes::Place>{};
+  }
+
   void power_on(const scenario::Guest& guest, BootPurpose purpose, std::string kept_sectors = {}) {
-    board_ = std::make_unique<Board>(folder_.boot(guest, names_, random_.next(), purpose, std::move(kept_sectors)), id_,
-                                     uplink_, static_cast<Listener&>(*this));
+    board_ = std::make_unique<Board>(
+        folder_.boot(guest, names_, random_.next(), purpose, std::move(kept_sectors), damage_for(purpose)), id_,
+        uplink_, static_cast<Listener&>(*this));
   }
 
   void attempt_export(FileIntake& intake, const std::function<void()>& start) {
@@ -576,6 +589,9 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
   }
 
   void on_change(const simclock_change& change) override {
+    may_have_lost_damage_ |=
+        change.kind == SIMCLOCK_UNSAVED_LOST &&
+        corruption_notes_.has_unread_in({change.disk, uint64_t{change.generation} << 32 | change.inode, 0, UINT64_MAX});
     if (!guest::may_files_be_checked()) {
       return;
     }
@@ -604,6 +620,8 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
         return corruption_notes_.on_flip(as_text(bytes), notice.value);
       case InitNotice::Kind::kCorrupted:
         return end_corruption();
+      case InitNotice::Kind::kDamageLost:
+        return corruption_notes_.on_overwrite(load<guest::CorruptionNotes::Place>(bytes.data()));
       case InitNotice::Kind::kSynced:
         is_synced_ = true;
         return;
@@ -666,6 +684,7 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
   int corruptions_given_ = 0;         // Those of them that are among the unobeyed orders.
   Instant corruption_holds_until_ = kNever;
   guest::CorruptionNotes corruption_notes_{[this](std::string_view text) { note(text); }};
+  bool may_have_lost_damage_ = false;  // A file with unread damage was unsaved. Only its recovery shows what is left.
   devices::DiskFaultWatch disk_faults_{spec(), [this](std::string_view text) { note(text); }};
   guest::Report report_;  // Of earlier boots.
   guest::Usage usage_of_earlier_boots_;

@@ -37,15 +37,6 @@ def test_damage_that_a_kill_brings_back_is_read(simclock, kind):
     check_that_only_unseen_damage_is_missed(run_of(simclock, kind, script, KILL))
 
 
-@in_a_vm("the place of damage that was only in the cache is still watched")
-def test_damage_that_a_kill_takes_away_is_not_read(simclock, kind):
-    script = """
-file = os.open("data", os.O_RDWR | os.O_CREAT)
-os.ftruncate(file, 4096), os.sync(), os.write(file, b"x" * 4096), time.sleep(9)
-"""
-    check_that_only_unseen_damage_is_missed(run_of(simclock, kind, script, KILL))
-
-
 @in_a_vm("a page that the disk is reading is locked")
 def test_bits_flip_on_time_behind_a_slow_request(simclock, kind):
     script = "file = uncached_file(); time.sleep(0.8); os.pread(file, 1, 0)"

@@ -26,23 +26,11 @@ def test_a_done_line_does_not_hide_a_complaint_in_another_buffer(simclock, scrip
     assert not found.startswith("passed")
 
 
-CAUGHT = "import os, signal, time; signal.signal(6, lambda *_: 0); time.sleep(1); os.abort()"
-STOPS_EARLY = "echo $$ >pid; trap exit TERM; sleep 3 & wait; echo stale"
-STRIKE = {"at": "1s", "exec": "c", "command": ["sh", "-c", "kill $(cat pid)"]}
-LOST_CHILDREN = {
-    "aborts its group": (shell("setsid sh -c 'kill -ABRT 0' | cat"), []),
-    "aborts after its script's signal": (shell(f"/usr/bin/python3 -BSc '{CAUGHT}' & sleep .5; kill -6 $!; wait"), []),
-    "is sent away before the done line": (shell(f"sh -c '{STOPS_EARLY}'; echo over", done="over"), [STRIKE]),
-    "is a server's": (shell("sh -c 'kill -ABRT $$'; sleep 99", expect="running"), []),
-}
-
-
-@open_bug("the child's end is not held against its script")
-@pytest.mark.parametrize("case", LOST_CHILDREN)
-def test_a_lost_child_is_no_pass(simclock, case):
-    guest, events = LOST_CHILDREN[case]
+@open_bug("a server's children are not followed")
+def test_a_server_is_down_if_its_wrapper_outlives_it(simclock):
+    server = shell("sh -c 'kill -ABRT $$'; sleep 99", expect="running")
     with on_the_way():
-        found = finding(simclock, checked({"c": guest, "client": shell("true")}, *events))
+        found = finding(simclock, checked({"server": server, "c": shell("true")}))
     assert not found.startswith("passed")
 
 

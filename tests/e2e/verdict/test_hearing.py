@@ -383,6 +383,17 @@ CHILDREN = {
     "aborts in a pipeline": (child("kill -ABRT $$") + " | tee log; echo over", True, True),
     "crashes in the background": (child("kill -SEGV $$") + " & wait; echo over", True, True),
     "crashes as an orphan": (child("sleep 1; kill -BUS $$") + " & echo over", True, False),
+    "aborts its group": ("setsid " + child("kill -ABRT 0") + " | cat; echo over", True, True),
+    "aborts after a signal that it caught": (
+        child("trap true ABRT; sleep 1; trap - ABRT; kill -ABRT $$") + " & sleep 0.5; kill -ABRT $!; wait; echo over",
+        True,
+        True,
+    ),
+    "passes on its script's SIGTERM": (
+        child("trap true TERM; sleep 1; trap - TERM; kill $$") + " & sleep 0.5; kill $!; wait; echo over",
+        False,
+        False,
+    ),
     "is a grandchild": (child(child("kill -ILL $$") + "; true") + "; echo over", True, True),
     "is ended by a limit": (child("ulimit -f 0; echo stale >log") + "; echo over", True, True),
     "crashes after the report": ("echo over; " + child("kill -ABRT $$") + "; true", True, False),
@@ -427,6 +438,9 @@ def test_a_done_line_does_not_vouch_for_a_child_that_was_lost_before_it(simclock
 
     strike = at(1, "exec", command="sh -c 'kill $(cat pid)'", expect="any")
     assert "had a child that crashed or was killed" in found(child("echo $$ >pid; exec sleep 2"), strike)
+    leaves = child("echo $$ >pid; trap 'exit 0' TERM; sleep 2 & wait")
+    assert "had a child that crashed or was killed" in found(leaves, strike)
+    assert found(child("echo $$ >pid; trap '' TERM; sleep 2"), strike).startswith("passed")
     assert "had a child that crashed" in found(ONCE % child("kill -ABRT $$") + "sleep 2", at(1, "crash", 1))
 
 

@@ -113,6 +113,7 @@ class Process {
   int signalled_tid = 0;                 // The thread that took the signal that it dies of.
   SignalSet signals_from_kin = 0;        // All that it has been sent by others of its origin, or with its group.
   SignalSet own_signals = 0;             // See Services::on_child_killed.
+  int sent_away_by = 0;                  // One of kRequestsToLeave that it has felt from another origin.
   int exit_signal = SIGCHLD;
   int parent_death_signal = 0;
   const Thread* parent_thread = nullptr;  // Whose end sends that. Null for a child of init.

@@ -195,7 +195,8 @@ class TreeExport {
 // A power loss may undo a file's times and leave its new bytes, and `corrupt` changes no time.
 bool is_changed(const Node& node) {
   const auto* file = dynamic_cast<const RegularFile*>(&node);
-  return node.attributes().changed != host_file_time() || (file != nullptr && file->has_saved_bytes());
+  return node.attributes().changed != host_file_time() ||
+         (file != nullptr && (file->has_saved_bytes() || file->has_had_flips()));
 }
 
 void load_other_names_of_changes(StoredDirectory& top) {

@@ -80,6 +80,20 @@ class OwnFiles final : public guest::CorruptibleFiles {
 
 }  // namespace
 
+// What the power loss took is now a hole, or past the file's end. A raw disk's damage was on the disk from the start.
+void find_lost_damage(const BootPlan& plan) {
+  const std::vector<FileDescriptor> disks = mount_bare_disks(plan.guest);
+  for (const guest::CorruptionNotes::Place& byte : plan.damage) {
+    if (const auto offset = static_cast<off_t>(byte.offset);
+        disks.at(byte.disk) &&
+        lseek(open_by_id(disks[byte.disk], byte.file, O_RDONLY).get(), offset, SEEK_DATA) != offset) {
+      notify({InitNotice::Kind::kDamageLost}, bytes_of(byte));
+    }
+  }
+  sync();
+  notify({InitNotice::Kind::kSynced});
+}
+
 void corrupt_files(const std::string& guest) {
   Bytes order(SIMCLOCK_MAX_PAYLOAD);
   order.resize(check_call(ioctl(kControlDescriptor, SIMCLOCK_TAKE_CORRUPTION, order.data()), "hear of a corruption"));

@@ -85,13 +85,15 @@ void bring_names_to_disk(const FileDescriptor& folder, const std::set<ino_t>& in
   }
 }
 
-bool have_equal_bytes(const fs::path& one, const fs::path& other) {
+bool have_equal_bytes(const fs::path& one, const fs::path& other,
+                      std::span<const guest::CorruptionNotes::Place> flips) {
   constexpr size_t kPieceBytes = 64 << 10;
   const std::array files{FileDescriptor::open(one, O_RDONLY), FileDescriptor::open(other, O_RDONLY)};
   std::array pieces{Bytes(kPieceBytes), Bytes(kPieceBytes)};
-  while (!pieces[0].empty() && pieces[0] == pieces[1]) {
+  for (uint64_t offset = 0; !pieces[0].empty() && pieces[0] == pieces[1]; offset += pieces[0].size()) {
     pieces[0].resize(files[0].read_fully(pieces[0]));
     pieces[1].resize(files[1].read_fully(pieces[1]));
+    guest::overlook_flips(flips, offset, pieces[0], pieces[1]);
   }
   return pieces[0] == pieces[1];
 }
@@ -112,7 +114,9 @@ uint64_t handle_of(const std::string& path) {
 class ImageChange {
  public:
   explicit ImageChange(const BootPlan& plan)
-      : written_copies_(plan.written_copies), laid_over_(guest::paths_laid_over_images(plan.guest)) {
+      : written_copies_(plan.written_copies),
+        flips_(plan.damage),
+        laid_over_(guest::paths_laid_over_images(plan.guest)) {
     for (const scenario::GuestMount& mount : plan.guest.mounts) {
       if (!mount.follows_image()) {
         staying_.insert(mount.path);
@@ -166,12 +170,17 @@ class ImageChange {
     bool is_laid_over = false;
   };
 
+  [[nodiscard]] std::span<const guest::CorruptionNotes::Place> flips_in(uint64_t copy) const {
+    constexpr auto kFile = &guest::CorruptionNotes::Place::file;
+    return {std::ranges::lower_bound(flips_, copy, {}, kFile), std::ranges::upper_bound(flips_, copy, {}, kFile)};
+  }
+
   // A truncation or a hole is saved by the journal, with no bytes.
   [[nodiscard]] bool is_written(const struct stat& status) const {
     const std::string copy = kChanges + path_;
     return lgetxattr(copy.c_str(), kOwnMark, nullptr, 0) >= 0 || has_attributes(kTree + path_) ||
-           (S_ISREG(status.st_mode) &&
-            (std::ranges::binary_search(written_copies_, handle_of(copy)) || !have_equal_bytes(copy, kLower + path_)));
+           (S_ISREG(status.st_mode) && (std::ranges::binary_search(written_copies_, handle_of(copy)) ||
+                                        !have_equal_bytes(copy, kLower + path_, flips_in(handle_of(copy)))));
   }
 
   void sort_entries(const Folder& folder) {
@@ -253,6 +262,7 @@ class ImageChange {
   }
 
   const std::vector<uint64_t>& written_copies_;
+  const std::vector<guest::CorruptionNotes::Place>& flips_;
   std::set<std::string> laid_over_;
   std::set<std::string> staying_;
   std::string path_;                                  // Of what a walk has come to.

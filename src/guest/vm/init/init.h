@@ -52,7 +52,10 @@ std::set<ino_t> changed_linked_files();
 // Extended ones, for a path in the overlay.
 bool has_attributes(const std::string& path);
 void change_image(const BootPlan& plan);
+// `id` is the generation, then the inode. It stays closed if the disk has no such file.
+FileDescriptor open_by_id(const FileDescriptor& disk, uint64_t id, int flags);
 void write_kept_sectors(const scenario::Guest& guest);
+void find_lost_damage(const BootPlan& plan);
 void export_files(const FileDescriptor& staging, const scenario::Guest& guest);
 // What that cannot read is left to a boot that sees only the disks.
 void save_for_another_boot();

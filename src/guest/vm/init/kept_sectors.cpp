@@ -16,13 +16,7 @@ class RecoveredFile {
  public:
   RecoveredFile(const FileDescriptor& disk, const KeptSectors& first)
       : disk_(first.disk), id_{first.inode, first.generation} {
-    constexpr int kByInodeAndGeneration = 1;
-    struct {
-      unsigned size;
-      int type;
-      decltype(id_) id;
-    } handle{sizeof id_, kByInodeAndGeneration, id_};
-    file_ = FileDescriptor(open_by_handle_at(disk.get(), reinterpret_cast<file_handle*>(&handle), O_WRONLY));
+    file_ = open_by_id(disk, uint64_t{first.generation} << 32 | first.inode, O_WRONLY);
     fstat(file_.get(), &before_);
   }
   RecoveredFile(const RecoveredFile&) = delete;
@@ -45,6 +39,16 @@ class RecoveredFile {
 };
 
 }  // namespace
+
+FileDescriptor open_by_id(const FileDescriptor& disk, uint64_t id, int flags) {
+  constexpr int kByInodeAndGeneration = 1;
+  struct {
+    unsigned size;
+    int type;
+    uint64_t id;
+  } handle{sizeof id, kByInodeAndGeneration, id};
+  return FileDescriptor(open_by_handle_at(disk.get(), reinterpret_cast<file_handle*>(&handle), flags));
+}
 
 void write_kept_sectors(const scenario::Guest& guest) {
   std::ifstream kept(kKeptSectorsFile);

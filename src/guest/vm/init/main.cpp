@@ -28,6 +28,9 @@ void run() {
   if (plan.purpose == BootPurpose::kWriteKeptSectors) {
     return write_kept_sectors(plan.guest);
   }
+  if (plan.purpose == BootPurpose::kFindLostDamage) {
+    return find_lost_damage(plan);
+  }
   if (plan.purpose == BootPurpose::kChangeImage) {
     return change_image(plan);
   }

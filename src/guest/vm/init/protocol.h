@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/fields.h"
+#include "guest/corruption_notes.h"
 #include "guest/kernel/net/inet/name_server.h"
 #include "scenario/scenario.h"
 
@@ -40,7 +41,7 @@ struct KeptSectors {
   uint64_t disk = 0;
 };
 
-enum class BootPurpose : uint8_t { kRun, kExport, kWriteKeptSectors, kChangeImage };
+enum class BootPurpose : uint8_t { kRun, kExport, kWriteKeptSectors, kChangeImage, kFindLostDamage };
 
 struct BootPlan {
   scenario::Guest guest;
@@ -49,9 +50,10 @@ struct BootPlan {
   std::optional<ServedNames> names;  // If init is to serve them.
   bool has_control_group = false;
   std::vector<uint64_t> written_copies;  // For a change of image: in order, as SIMCLOCK_FILE_WRITTEN names them.
+  std::vector<guest::CorruptionNotes::Place> damage;  // In order. For that, or to find which of it is lost.
 
   [[nodiscard]] bool is_disk_blank(size_t number = 0) const { return are_disks_blank[number] != 0; }
-  SIMCLOCK_FIELDS(guest, are_disks_blank, purpose, names, has_control_group, written_copies)
+  SIMCLOCK_FIELDS(guest, are_disks_blank, purpose, names, has_control_group, written_copies, damage)
 };
 
 // The value of SIMCLOCK_ORDER_SIGNAL is one of these, negated, or else a step of CLOCK_REALTIME.
@@ -95,7 +97,8 @@ struct InitNotice {
     kObeyed,        // One order.
     kFlipped,       // `value` is the bit's number, and the bytes are its file's path.
     kCorrupted,     // One `corrupt` event is over.
-    kSynced,        // The kept sectors, the change of image, or what an export leaves to another boot.
+    kDamageLost,    // The bytes are a CorruptionNotes::Place.
+    kSynced,        // A chore is done, or what an export leaves to another boot is saved.
     kAllKilled,     // At the end of the run.
     kTrouble,       // The bytes say why init cannot go on.
     kFileBegin,     // `index` is the depth, `value` the mode, and the bytes are its name in its folder.

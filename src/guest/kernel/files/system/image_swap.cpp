@@ -26,6 +26,9 @@ bool has_bytes_of(const RegularFile& file, const HostPath& given) {
   if (file.size() != given.facts()->size) {
     return false;
   }
+  const auto flips = guest::ever_changes_image(file.volume().kernel().spec())
+                         ? file.flipped_bytes()
+                         : std::vector<guest::CorruptionNotes::Place>{};
   Bytes own;
   Bytes theirs;
   for (uint64_t offset = 0; offset < file.size() && own == theirs; offset += kPieceBytes) {
@@ -33,6 +36,7 @@ bool has_bytes_of(const RegularFile& file, const HostPath& given) {
     theirs.resize(own.size());
     file.contents().read(offset, own);
     given.read(offset, theirs);
+    guest::overlook_flips(flips, offset, own, theirs);
   }
   return own == theirs;
 }

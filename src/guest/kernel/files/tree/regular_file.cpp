@@ -935,7 +935,6 @@ void RegularFile::flip(uint64_t offset, uint8_t bits) {
   before_new_bytes(offset, offset + 1);
   contents_.flip(offset, bits);
   drive().note_loss(authors_);
-  has_saved_bytes_ = true;
   if (undo_) {
     undo_->flip(offset, bits);
   }
@@ -948,6 +947,11 @@ void RegularFile::flip(uint64_t offset, uint8_t bits) {
 
 guest::CorruptionNotes::Place RegularFile::place_of(uint64_t offset, uint64_t length) const {
   return {pages_->disk().number(), pages_->all().first, offset, length};
+}
+
+std::vector<guest::CorruptionNotes::Place> RegularFile::flipped_bytes() const {
+  return has_had_flips_ ? volume().corruption_notes().flipped_in(place_of(0, 1), place_of(size(), 1))
+                        : std::vector<guest::CorruptionNotes::Place>{};
 }
 
 bool RegularFile::has_unread_flips_in(uint64_t offset, uint64_t length) const {

@@ -113,8 +113,10 @@ class RegularFile
   // Whether it is an unchanged file of the host's packages, rather than data.
   [[nodiscard]] bool is_installed() const;
 
-  // Whether any change to its bytes has reached the disk.
+  // Whether any program's change to its bytes has reached the disk.
   [[nodiscard]] bool has_saved_bytes() const { return has_saved_bytes_; }
+  [[nodiscard]] bool has_had_flips() const { return has_had_flips_; }
+  [[nodiscard]] std::vector<guest::CorruptionNotes::Place> flipped_bytes() const;
 
   // For PendingSync and the journal.
   [[nodiscard]] bool has_unsynced_changes() const { return is_linked(); }

@@ -6,10 +6,17 @@
 
 #include "board.h"
 
+// These are as in a process guest's supervisor.
+#define SIGNALS_OF_CRASHES                                                                                        \
+  (sigmask(SIGABRT) | sigmask(SIGSEGV) | sigmask(SIGBUS) | sigmask(SIGILL) | sigmask(SIGFPE) | sigmask(SIGTRAP) | \
+   sigmask(SIGSYS))
+#define REQUESTS_TO_LEAVE (sigmask(SIGTERM) | sigmask(SIGINT) | sigmask(SIGQUIT))
+
 void simclock_note_fork(struct task_struct* child) {
   child->thread.arch.family = is_global_init(current) ? child->tgid : current->thread.arch.family;
   child->thread.arch.signals_from_kin = 0;
   child->thread.arch.own_signals = 0;
+  child->thread.arch.sent_away_by = 0;
 }
 
 // It will be dropped, or will only stop the process.
@@ -31,12 +38,18 @@ void simclock_note_signal(int family, struct task_struct* target, int signal, bo
     own->own_signals |= signal == SIGPIPE ? 0 : sigmask(signal);
   } else if (family == own->family) {
     own->signals_from_kin |= sigmask(signal);
+    own->own_signals |= same_thread_group(target, current) ? sigmask(signal) & SIGNALS_OF_CRASHES : 0;
   } else if (!goes_unfelt(target, signal)) {
+    own->sent_away_by = sigmask(signal) & REQUESTS_TO_LEAVE ? signal : own->sent_away_by;
     simclock_tell(SIMCLOCK_STRUCK, own->family, &number, 1);
   }
 }
 
 void simclock_note_broken_connection(void) { current->group_leader->thread.arch.own_signals |= sigmask(SIGPIPE); }
+
+static bool is_ended_by_kin(const struct arch_thread* child, int signal) {
+  return child->signals_from_kin & ~(child->own_signals & SIGNALS_OF_CRASHES) & sigmask(signal);
+}
 
 void simclock_note_death(struct signal_struct* process) {
   const struct task_struct* leader = pid_task(process->pids[PIDTYPE_TGID], PIDTYPE_TGID);
@@ -48,7 +61,11 @@ void simclock_note_death(struct signal_struct* process) {
   }
   if (leader->thread.arch.family == leader->tgid) {
     simclock_tell(SIMCLOCK_DIED, leader->tgid, &status, sizeof(status));
-  } else if (signal && !(leader->thread.arch.signals_from_kin & sigmask(signal))) {
+  } else if (leader->thread.arch.sent_away_by) {
+    const u8 cause[] = {leader->thread.arch.sent_away_by, false};
+
+    simclock_tell(SIMCLOCK_CHILD_KILLED, leader->thread.arch.family, cause, sizeof(cause));
+  } else if (signal && !is_ended_by_kin(&leader->thread.arch, signal)) {
     const u8 cause[] = {signal, (leader->thread.arch.own_signals & sigmask(signal)) != 0};
 
     simclock_tell(SIMCLOCK_CHILD_KILLED, leader->thread.arch.family, cause, sizeof(cause));

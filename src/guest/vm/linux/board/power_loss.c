@@ -119,9 +119,24 @@ static void tell_files(const struct simclock_disk* disk) {
   }
 }
 
+// The blocks that come back do not have the damage of those that had replaced them.
+static void tell_undone_removals(struct super_block* mounted) {
+  struct inode* inode;
+
+  list_for_each_entry(inode, &mounted->s_inodes, i_sb_list) {
+    for (struct removal* each = xa_load(&removals, key_of(inode)); each; each = each->earlier) {
+      if (!is_committed(inode, each->transaction)) {
+        simclock_note_overwrite(inode->i_mapping, (u64)each->first << inode->i_blkbits,
+                                ((u64)each->last - each->first + 1) << inode->i_blkbits);
+      }
+    }
+  }
+}
+
 void simclock_lose_power(void) {
   for (size_t number = 0; number < SIMCLOCK_MAX_DISKS; ++number) {
     if (simclock_disks[number].file_system) {
+      tell_undone_removals(simclock_disks[number].file_system);
       simclock_note_end_of_journal(simclock_disks[number].file_system->s_bdev);
     }
   }
