@@ -29,7 +29,7 @@ Long delays at random steps found none of the last four. CI's 500 seeds are ther
 Seeds do not outlast a change to the engine's accesses, so none is kept. Places were first drawn by their addresses, and then a seed did not even outlast a relink.
 
 ## What it found
-Seven new bugs, each with a page under `bugs/engine`. Six need a replay.
+Eight new bugs, each with a page under `bugs/engine`. Seven need a replay.
 
 Four kinds of failure were the harness's own:
 

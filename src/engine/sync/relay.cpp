@@ -404,6 +404,10 @@ void Relay::hear_states(Peer& peer, ByteView told) {
   }
   if (promises_) {
     promises_->hear(peer.workers, peer.states);
+    // A packet wakes its receiver only once a clock or a promise is shown, and these show nothing new.
+    for (LocalIndex local = 0; goes_back && local < local_.size(); ++local) {
+      exchange_.call(local);
+    }
   }
 }
 
