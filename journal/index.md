@@ -510,6 +510,7 @@ This page is written by tools/index-journal.
 - [A skip stopped a run before its `--until`](bugs/engine/bug-a-skip-stopped-a-run-before-its-instant.md)
 - [A skip to the end was never told](bugs/engine/bug-a-skip-to-the-end-was-never-told.md)
 - [A stand-in forgot what it had sent](bugs/engine/bug-a-stand-in-forgot-what-it-had-sent.md)
+- [A stand-in's packet woke nobody](bugs/engine/bug-a-stand-ins-packet-woke-nobody.md)
 - [A run that starts on busy cores stays narrow](bugs/engine/bug-a-start-on-busy-cores-stays-narrow.md)
 - [A survivor kept a lost host's link after the replay](bugs/engine/bug-a-survivor-kept-a-lost-hosts-link.md)
 - [A `when` on a link with background traffic gave each plan its own digest](bugs/engine/bug-a-when-beside-background-gave-each-plan-a-digest.md)
@@ -531,6 +532,7 @@ This page is written by tools/index-journal.
 - [A forked child had no faults of its own on mapped files](bugs/files/bug-a-childs-file-faults-were-free.md)
 - [Beside a copy of one disk, nobody took a run over](bugs/files/bug-a-copied-disk-stopped-all-takeovers.md)
 - [A copy that was made in mid-run did not read](bugs/files/bug-a-copy-made-in-mid-run-did-not-read.md)
+- [A damaged file outlived its image](bugs/files/bug-a-damaged-file-outlived-its-image.md)
 - [A deep mount killed a VM's worker](bugs/files/bug-a-deep-mount-killed-a-vms-worker.md)
 - [A direct write that failed had met no fault](bugs/files/bug-a-failed-direct-write-met-no-fault.md)
 - [A failed disk took the page cache from the sound ones](bugs/files/bug-a-failed-disk-took-the-whole-cache.md)
@@ -653,6 +655,7 @@ This page is written by tools/index-journal.
 - [The setup and the files sent apart were not kept as two sound copies](bugs/files/bug-scenario-files-had-one-copy.md)
 - [A second link to a given file undid its synced changes](bugs/files/bug-second-link-undid-a-write.md)
 - [Each seek counted its file's blocks](bugs/files/bug-seeks-counted-a-files-blocks.md)
+- [Sent files of two lengths shared a mapped copy](bugs/files/bug-sent-files-of-two-lengths-shared-a-mapped-copy.md)
 - [A layer with a sparse file or a long zstd window was refused](bugs/files/bug-sparse-file-refused.md)
 - [Spliced bytes turned to zeros when their file was removed](bugs/files/bug-spliced-bytes-turned-to-zeros.md)
 - [A saved state outlived a change to a file that its guests had read](bugs/files/bug-state-outlived-a-changed-file.md)
@@ -1136,6 +1139,7 @@ This page is written by tools/index-journal.
 - [A saved state refused a new check of assertions](bugs/verdict/bug-state-refused-an-assertion-check.md)
 - [A stuck client with a `stop` was overlooked, and a helper was not](bugs/verdict/bug-stopped-client-was-overlooked.md)
 - [The first `done` line ended a report](bugs/verdict/bug-the-first-done-line-ended-the-report.md)
+- [Three ends of a reporter's child passed](bugs/verdict/bug-three-ends-of-children-passed.md)
 - [A paused VM's client felt a signal that it ignored](bugs/verdict/bug-two-ignored-signals-counted-as-one-felt.md)
 - [Damage that nobody read counted as applied](bugs/verdict/bug-unread-damage-counted-as-applied.md)
 - [Verdicts that looked better than the run](bugs/verdict/bug-verdicts-looked-better-than-the-run.md)
@@ -1166,6 +1170,7 @@ This page is written by tools/index-journal.
 - [A file of an earlier VM recipe stayed in the build folder](bugs/vm/bug-an-earlier-recipes-file-stayed-in-the-build.md)
 - [A VM's export looked in the wrong folder of the overlay](bugs/vm/bug-an-export-looked-in-the-wrong-folder.md)
 - [A VM counted damage as read too soon](bugs/vm/bug-damage-counted-as-read-too-soon.md)
+- [Damage that a kill had taken counted as read](bugs/vm/bug-damage-that-a-kill-took-counted-as-read.md)
 - [A VM's ext4 confirmed writes that it had not saved](bugs/vm/bug-ext4-confirmed-writes-after-errors.md)
 - [A fork that failed for lack of memory panicked a VM](bugs/vm/bug-failed-fork-panicked-a-vm.md)
 - [A VM that was killed with a full disk came back read-only](bugs/vm/bug-full-vm-disk-came-back-read-only.md)
