@@ -52,6 +52,26 @@ TEST(Mending, ADamagedFinalFileIsFetchedAgain) {
   });
 }
 
+TEST(Mending, ASurveyOfTheHostDoesNotSpoilAFetch) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(3, 3);
+    schedule.settings.host_timeout = 10s;
+    schedule.expect_saved_to_the_end(schedule.run());
+    const HostId keeper = first_keeper(schedule);
+    const Contents sound = final_files_on(schedule, keeper);
+    schedule.remove(keeper, "parity/");
+    schedule.rot(keeper, "files/");
+    const auto is_fetching = [&] { return final_files_on(schedule, keeper).size() > sound.size(); };
+    ASSERT_TRUE(schedule.run_until(is_fetching, Mender::kRestAtFirst + 1min));
+    for (Machine* other : schedule.hosts) {
+      other != schedule.hosts[keeper] ? schedule.cut(*other, *schedule.hosts[keeper], 3s) : void();
+    }
+    schedule.finish(schedule.collect());
+    schedule.run_for(1min);
+    EXPECT_EQ(final_files_on(schedule, keeper), sound);
+  });
+}
+
 TEST(Mending, ALostCopyOfAFinalFileIsMadeAgainOnJustOneHost) {
   for_each_seed(4, [](uint64_t seed) {
     Schedule schedule(4, 4);

@@ -97,7 +97,8 @@ void Mender::mend_run(const std::string& run, const std::stop_token& stop) {
   const std::map<HostId, Vote> votes = votes_of(contacts);
   std::ranges::for_each(contacts, [](Contact& each) { each.channel.reset(); });
   const Ledger& ledger = site.ledger();
-  FileStore store(run_folder(agent_.data_folder(), run));
+  // A coordinator may call, and begin on the same file, while this thread waits for a host or the disk.
+  FileStore store(run_folder(agent_.data_folder(), run), kMendingSuffix);
   Hosts candidates = ledger.members();
   const auto is_lost = [&](HostId host) { return !votes.contains(host) || !votes.at(host).ledger().outcome; };
   const bool is_any_lost = std::erase_if(candidates, is_lost) > 0;
@@ -117,13 +118,14 @@ void Mender::mend_run(const std::string& run, const std::stop_token& stop) {
     Hosts holders = answering;
     std::erase_if(holders, [&](HostId host) { return !contacts[host].facts.inventory.contains(file.name); });
     const fs::path path = path_inside(store.folder(), file.name);
+    store.remove(file.name + kMendingSuffix);  // A crash may have left it, and its parity.
     if (!stamp_of(path) && host_for_one_more_copy(file, holders, candidates, ledger, contacts) != seat.host) {
       continue;
     }
     on_progress();
     const OnExit tidy([&] {
       std::error_code ignored;
-      agent_.has_coordinator(run) ? void() : void(fs::remove(path.string() + kPartialSuffix, ignored));
+      fs::remove(path.string() + kMendingSuffix, ignored);
       drop_from_cache(path);
     });
     drop_from_cache(path);

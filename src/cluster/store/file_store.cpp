@@ -61,13 +61,13 @@ void add_files(Inventory& files, const fs::path& folder, const fs::path& inner) 
 
 // By their partial files. The old pair may be the last copy, so it stays until the new one is on disk. Its parity may
 // also be of wrong bytes, so a power cut must not bring that back beside the right ones.
-void replace_copy(const fs::path& copy, const fs::path& parity) {
-  sync_or_forget(copy.string() + kPartialSuffix);
-  fs::rename(copy.string() + kPartialSuffix, copy);
+void replace_copy(const fs::path& copy, const fs::path& parity, const std::string& partial_suffix) {
+  sync_or_forget(copy.string() + partial_suffix);
+  fs::rename(copy.string() + partial_suffix, copy);
   sync_path(copy.parent_path());
   fs::remove(parity);
   std::error_code ignored;
-  fs::rename(parity.string() + kPartialSuffix, parity, ignored);
+  fs::rename(parity.string() + partial_suffix, parity, ignored);
   sync_path(parity.parent_path());
 }
 
@@ -84,7 +84,9 @@ Inventory FileStore::inventory() const { return list_files(folder_); }
 Inventory FileStore::final_files() const {
   Inventory files;
   add_files(files, folder_, kFilesFolder);
-  std::erase_if(files, [](const auto& file) { return file.first.ends_with(kPartialSuffix); });
+  std::erase_if(files, [](const auto& file) {
+    return file.first.ends_with(kPartialSuffix) || file.first.ends_with(kMendingSuffix);
+  });
   return files;
 }
 
@@ -198,7 +200,7 @@ bool FileStore::fetch(const StoredFile& file, const Source& source) {
   const fs::path path = path_inside(folder_, file.name);
   StreamHash checksum = recall(file.name, file.length);
   const bool extends = checksum.length() > 0;
-  const fs::path target = extends ? path : fs::path(path.string() + kPartialSuffix);
+  const fs::path target = extends ? path : fs::path(path.string() + partial_suffix_);
   std::optional<DiskWait> waiting(target);
   make_folders_for(folder_, file.name);
   if (extends) {
@@ -210,12 +212,12 @@ bool FileStore::fetch(const StoredFile& file, const Source& source) {
   const auto output = FileDescriptor::open(target, O_WRONLY | (extends ? 0 : O_CREAT | O_TRUNC));
   waiting.reset();
   const fs::path parity_path = folder_ / parity_name(file.name);
-  const fs::path new_parity = parity_path.string() + kPartialSuffix;
+  const fs::path new_parity = parity_path.string() + partial_suffix_;
   std::error_code ignored;
   std::optional<ParityWriter> parity;
   if (gets_parity(file.name)) {
     extends ? parity.emplace(folder_, file.name, checksum.length())
-            : parity.emplace(folder_, parity_name(file.name) + kPartialSuffix);
+            : parity.emplace(folder_, parity_name(file.name) + partial_suffix_);
   }
   const OnExit leave_no_part([&] {
     if (parity && !extends) {
@@ -239,7 +241,7 @@ bool FileStore::fetch(const StoredFile& file, const Source& source) {
   if (!extends && !is_right) {
     fs::remove(target);
   } else if (!extends && parity && stamp_of(parity_path)) {
-    replace_copy(path, parity_path);
+    replace_copy(path, parity_path, partial_suffix_);
   } else if (!extends) {
     fs::rename(target, path);
     if (parity) {

@@ -19,6 +19,8 @@ namespace simclock::cluster {
 inline constexpr const char* kScratchFolder = "scratch";
 // Of a file that is being fetched.
 inline constexpr const char* kPartialSuffix = ".partial";
+// Of one that is being fetched with no coordinator. Any survey of an idle host would remove it by the other name.
+inline constexpr const char* kMendingSuffix = ".mending";
 // Syncs that wait together share one flush of the disk.
 inline constexpr size_t kSyncThreads = 8;
 
@@ -29,7 +31,10 @@ class FileStore {
   // Hands over the file's bytes from `offset` on, and returns whether it had them all.
   using Source = std::function<bool(uint64_t offset, const std::function<void(ByteView)>& on_chunk)>;
 
-  explicit FileStore(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  // Stores that may fetch into one folder at once need different suffixes, or one would rename the other's partial
+  // file.
+  explicit FileStore(std::filesystem::path folder, std::string partial_suffix = kPartialSuffix)
+      : folder_(std::move(folder)), partial_suffix_(std::move(partial_suffix)) {}
 
   [[nodiscard]] const std::filesystem::path& folder() const { return folder_; }
   // In both, a final file that has lost its end or has grown has its true length, if its parity can give that back.
@@ -109,6 +114,7 @@ class FileStore {
   [[nodiscard]] bool gets_parity(const std::string& name) const;
 
   std::filesystem::path folder_;
+  std::string partial_suffix_;
   std::mutex mutex_;
   std::map<std::string, Checked> checked_;
   std::set<std::string> copies_;

@@ -100,6 +100,18 @@ TEST_F(FileStoreTest, AFinalFileOfWholeStripesThatHasGrownKeepsItsLength) {
   }
 }
 
+TEST_F(FileStoreTest, AMendingThatGivesWayLeavesAnotherFetchOfTheFileAlone) {
+  const StoredFile file = stored("files/epoch/pack", "sound");
+  FileStore mender(folder.path, kMendingSuffix);
+  const auto giving_way = [](uint64_t, const auto&) -> bool { throw std::runtime_error("a coordinator has called"); };
+  EXPECT_TRUE(store.fetch(file, [&](uint64_t offset, const auto& on_chunk) {
+    EXPECT_THROW(mender.fetch(file, giving_way), std::runtime_error);
+    return source_of("sound")(offset, on_chunk);
+  }));
+  EXPECT_EQ(folder.read(file.name), "sound");
+  EXPECT_THAT(store.final_files(), ElementsAre(Key(file.name)));
+}
+
 TEST_F(FileStoreTest, ADamagedSourceSpoilsNothing) {
   folder.write("records/a", "one");
   EXPECT_FALSE(store.fetch(stored("records/a", "one two"), source_of("onX two")));
