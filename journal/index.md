@@ -491,6 +491,7 @@ This page is written by tools/index-journal.
 - [`--until` could lie before the state of `--from`](bugs/cluster/bug-until-before-the-state.md)
 - [A `resume` that reached no host made `verify` fail](bugs/cluster/bug-verify-fails-after-a-resume-without-hosts.md)
 - [A run or a command waited for minutes](bugs/cluster/bug-waits-without-end.md)
+- [The mender shared its partial files with others](bugs/cluster/the-mender-shared-its-partial-files-with-others.md)
 - [The storm's cluster file went stale](bugs/cluster/the-storms-cluster-file-went-stale.md)
 
 ## bugs/engine

@@ -625,3 +625,13 @@ The last looks for a VM's processes as they were under `ptrace`, and so cannot s
 
 A model that had read only the README and the manual made a study of NATS JetStream without help: the clients' p99 while an empty replica is refilled, against the link's speed, with intervals. Its repair times agreed with arithmetic.
 It then found lost writes with `faults: auto`, and shrank and explained them. It noted ten stumbles. Six were mended in the product, one became a known issue, and the pages answer the others.
+
+## 0.17.0
+
+| Check | Build | Result |
+| --- | --- | --- |
+| The storm, 4,200 new seeds | Three builds, while the hosts' fixes were made | All passed. |
+| The schedules of horizons, over 150,000 seeds | A dozen builds | They found [eight bugs](../decisions/engine/schedules-of-horizons.md). |
+| The shared check of histories, 56 trials | 0.16.0 | No loss or wrong result. One trial met swapped addresses, which are mended. Seed 93031 failed with a timeout of 250 ms on overloaded cores, and was not traced. |
+
+The checks of the last commit ran beside its CI, so they are not here.

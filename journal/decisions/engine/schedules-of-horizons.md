@@ -23,7 +23,7 @@ Each old bug was put back behind a switch.
 | A pause loses `when` events | 0 | Starving a thread at a few drawn places, until no other can go on | 1 or 2 of 3,000 |
 | A `when` beside background traffic | 0 | Guests only at the ends of a line, and more packets | 1 of 3,000 |
 | Unread news and the horizon | 0 | Mostly idle runs with one guest that prints, so that whole intervals are skipped | 2 of 1,500 |
-| A skip raises a booked copier | 0 | Nothing yet | MUTFOUR |
+| A skip raises a booked copier | 0 | Nothing yet. Only its unit test guards it. | **0 of 7,000** |
 
 Long delays at random steps found none of the last four. CI's 500 seeds are therefore a smoke test: a change to the engine needs tens of thousands.
 Seeds do not outlast a change to the engine's accesses, so none is kept. Places were first drawn by their addresses, and then a seed did not even outlast a relink.
