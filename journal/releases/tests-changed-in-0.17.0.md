@@ -12,6 +12,7 @@ For each row, a model that had not written the change read it. All the judgement
 | Three tests in `test_partial_results.py` and `test_silent_rot.py` | They required `verify` to pass after a proven loss. It must now fail for that loss alone. | At least as strict |
 | `Age.OneFolderIsOneArchive…`, `Age.AnArchiveThatIsAhead…`, the storm's copy of a folder | Archives keep a trace of a removed id, and one that is ahead serves a new run. | At least as strict |
 | `OldDisks.OneFromWhenTheRunHadOneHost…` | Its trial of `collect` did without the only host in its cluster file, which 0.16.0 fails in 2 of 41 seeds. The file now lists all three. | As strict |
+| Two expected failures about damage, in `test_damaged_image.py` and `test_damage_under_a_kill.py` | They moved as their bugs were mended, and check exact values. | Stricter |
 | The drawn layouts, which are new | An unsynced file may come back as zeros, as the manual says. | Sound, but a stray empty file goes unseen |
 | `Horizons.HoldInAnyOrder`, which is new | [Its bound on steps rose, and some runs are shorter](../decisions/engine/schedules-of-horizons.md#what-it-found). | **Looser** than its first draft |
 

@@ -4,6 +4,7 @@ import pytest
 
 from support.eventful import KINDS, shell
 from support.images import busybox_image, file
+from support.open_bugs import on_the_way, open_bug
 
 pytestmark = [pytest.mark.usefixtures("vm_kernel"), pytest.mark.parametrize("kind", KINDS)]
 
@@ -18,9 +19,9 @@ def image_of(simclock, size):
     return busybox_image(simclock, file("server", "." * size))
 
 
-def looks(simclock, kind, first_deed, *events):
+def looks(simclock, kind, first_deed, *events, image=None):
     script = f"test -e /ran || {{ >/ran; {first_deed}; sync; }}; {LOOK}"
-    guest = shell(script, kind, image=image_of(simclock, SIZE), expect="running")
+    guest = shell(script, kind, image=image or image_of(simclock, SIZE), expect="running")
     run = simclock.run({"duration": "9s", "end_early": False, "guests": {"a": guest}, "events": list(events)})
     return [int(word) for word in run.stdout("a").split()]
 
@@ -40,3 +41,12 @@ def test_a_damaged_file_stays_if_the_guest_has_changed_it_too(simclock, kind, de
 
 def test_damage_outlasts_a_new_command(simclock, kind):
     assert looks(simclock, kind, "true", CORRUPT, KILL | {"run": ["sh", "-c", LOOK]}) == [SIZE, 5] * 2
+
+
+@open_bug("damage is undone at each renewal of a guest that ever gets another image")
+def test_damage_outlasts_the_same_image_before_another(simclock, kind):
+    same = image_of(simclock, SIZE)
+    later = {"at": "7s", "kill": "a", "for": "1s", "image": image_of(simclock, 20)}
+    with on_the_way():
+        seen = looks(simclock, kind, "true", CORRUPT, KILL | {"image": same}, later, image=same)
+    assert seen == [SIZE, 5] * 2

@@ -43,3 +43,19 @@ def test_a_script_may_kill_a_helper_that_runs_under_timeout(simclock, kind):
         assert bare.startswith("passed")
         found = finding(simclock, checked({"c": shell(script, kind=kind)}))
     assert found.startswith("passed")
+
+
+@open_bug("a child counts as sent away from the signal on, whatever it does next")
+@pytest.mark.parametrize(
+    "script, signal",
+    [
+        ("sh -c 'echo $$ >pid; trap : QUIT; for i in 1 2 3; do sleep 1; done'; echo over", "QUIT"),
+        ("""sh -c 'echo $$ >pid; trap "echo over; exit" TERM; while :; do sleep .1; done' | tee log""", "TERM"),
+    ],
+    ids=["survives", "prints through a pipe"],
+)
+def test_a_child_may_finish_its_report_after_an_execs_signal(simclock, script, signal):
+    event = {"at": "1.5s", "exec": "c", "command": ["sh", "-c", f"kill -{signal} $(cat pid)"]}
+    with on_the_way():
+        found = finding(simclock, checked({"c": shell(script, done="^over$")}, event))
+    assert found.startswith("passed")

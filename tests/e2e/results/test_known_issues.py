@@ -26,6 +26,8 @@ TESTS_OF = {
     "Damage that comes back": ["damage_that_a_kill_brings_back_is_read"],
     "A server's wrapper": ["a_server_is_down_if_its_wrapper_outlives_it"],
     "A killed helper's wrapper": ["a_script_may_kill_a_helper_that_runs_under_timeout"],
+    "A child that outlives a signal": ["a_child_may_finish_its_report_after_an_execs_signal"],
+    "Damage under the same image": ["damage_outlasts_the_same_image_before_another"],
     "Hard links": ["the_hosts_hard_links_are_one_file"],
     "An uncovered append": ["it_uncovers_an_append_that_reached_the_disk_without_its_size"],
     "Wild pointers": ["a_wild_store_to_the_workers_data_faults"],
