@@ -18,7 +18,7 @@
 namespace simclock::cluster {
 
 // Comes first in a greeting, and changes whenever any message does.
-inline constexpr uint32_t kWireVersion = 16;
+inline constexpr uint32_t kWireVersion = 17;
 
 // Answered with Facts. The caller may then hang up, or send Join.
 struct Inquiry {
