@@ -154,8 +154,10 @@ bool Relay::is_promise_due(const Snapshot& now) const {
   if (is_awaited && further >= stride_for(least_lookahead_, now.all_waiting)) {
     return true;
   }
-  // A stand-in's promises count only once no clock of its is behind the lost host's.
-  if (interval_start(now.clock) > any.interval || owes_peers_its_clocks_) {
+  // While a stand-in has a clock behind the lost host's, peers go by its clocks alone.
+  const bool is_held_up_behind = stand_in_ && !stand_in_->is_as_far_as_heard() && now.all_waiting;
+  if (interval_start(now.clock) > any.interval || owes_peers_its_clocks_ ||
+      (is_held_up_behind && now.clock > any.clock)) {
     return true;
   }
   // Within an interval, the promises skip idle time.
@@ -387,25 +389,25 @@ void Relay::hear_bookings(size_t peer, ByteView bookings) {
   }
 }
 
-// A host's promises hold only together. So a stand-in's take the place of the lost host's all at once.
+// A host's promises hold only together, so a stand-in's take the place of the lost host's all at once. But no clock
+// goes back. What a worker has yet to repeat is thus hidden, and it may wake any other on its host.
 void Relay::hear_states(Peer& peer, ByteView told) {
   const auto state_at = [&](size_t at) { return load<WorkerState>(&told[at * sizeof(WorkerState)]); };
-  bool goes_back = false;
+  Instant hidden_from = kNever;
   for (size_t at = 0; at < peer.states.size(); ++at) {
-    goes_back |= state_at(at).clock < peer.states[at].clock;
+    if (const Instant clock = state_at(at).clock; clock < peer.states[at].clock) {
+      hidden_from = std::min(hidden_from, clock);
+    }
   }
   for (size_t at = 0; at < peer.states.size(); ++at) {
     WorkerState& known = peer.states[at];
     const WorkerState state = state_at(at);
-    known.outlook = state.outlook;
-    if (!promises_ || !goes_back) {
-      known = {std::max(known.clock, state.clock), state.outlook, state.earliest};
-    }
+    known = {std::max(known.clock, state.clock), state.outlook, std::min(state.earliest, hidden_from)};
   }
   if (promises_) {
     promises_->hear(peer.workers, peer.states);
-    // A packet wakes its receiver only once a clock or a promise is shown, and these show nothing new.
-    for (LocalIndex local = 0; goes_back && local < local_.size(); ++local) {
+    // A packet wakes its receiver only once a clock or a promise is shown, and these may show nothing new.
+    for (LocalIndex local = 0; hidden_from != kNever && local < local_.size(); ++local) {
       exchange_.call(local);
     }
   }
