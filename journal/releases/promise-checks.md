@@ -634,4 +634,12 @@ It then found lost writes with `faults: auto`, and shrank and explained them. It
 | The schedules of horizons, over 150,000 seeds | A dozen builds | They found [eight bugs](../decisions/engine/schedules-of-horizons.md). |
 | The shared check of histories, 56 trials | 0.16.0 | No loss or wrong result. One trial met swapped addresses, which are mended. Seed 93031 failed with a timeout of 250 ms on overloaded cores, and was not traced. |
 
-The checks of the last commit ran beside its CI, so they are not here.
+### After the last fix
+
+| Check | Result |
+| --- | --- |
+| The shared check of promises, seeds 77001 to 77060 | All 60 held. |
+| The shared check of histories, seeds 94001 to 94020 | All 20 held. |
+| The shared cases | 484 of 494 were right. |
+| The storm, seeds 3300000 to 3319999 | Three failed: 3305290, 3313805 and 3317934. 0.17.0 was released with them. |
+| The schedules of horizons, seeds 200000 to 299999 | One failed, in which [a replay stood still](../bugs/engine/bug-a-stand-in-and-a-survivor-waited-for-each-other.md). |

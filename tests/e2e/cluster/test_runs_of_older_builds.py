@@ -8,7 +8,7 @@ import pytest
 from support.harness import PATIENCE, SIMCLOCK
 from support.open_bugs import on_the_way, open_bug
 from support.recovering import until
-from support.releases import OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0, RELEASED
+from support.releases import OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0, OF_0_17_0, RELEASED
 from support.rig import DESKS
 from support.tickers import TICKERS, check_result
 
@@ -28,7 +28,9 @@ def upgraded(make_rig, release):
 
 
 @pytest.mark.parametrize("verb, status", [("collect", 0), ("attach", 1)])
-@pytest.mark.parametrize("release", [OF_0_10_0, OF_0_11_0, OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0])
+@pytest.mark.parametrize(
+    "release", [OF_0_10_0, OF_0_11_0, OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0, OF_0_17_0]
+)
 def test_a_detached_run_that_they_had_stopped_opens_whole(simclock, make_rig, release, verb, status):
     rig, before = upgraded(make_rig, release)
     rig.kill_agent(0)
@@ -39,7 +41,7 @@ def test_a_detached_run_that_they_had_stopped_opens_whole(simclock, make_rig, re
     run.verify()
 
 
-@pytest.mark.parametrize("release", [OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0])
+@pytest.mark.parametrize("release", [OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0, OF_0_17_0])
 def test_the_sealed_ledgers_in_their_logs_open_without_any_vote(simclock, make_rig, release):
     """A seal hashes the hosts, as that release stored them."""
     rig, before = upgraded(make_rig, release)
@@ -54,7 +56,7 @@ def test_the_sealed_ledgers_in_their_logs_open_without_any_vote(simclock, make_r
 
 
 @pytest.mark.parametrize(
-    "release", [OF_0_9_0, OF_0_10_0, OF_0_11_0, OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0]
+    "release", [OF_0_9_0, OF_0_10_0, OF_0_11_0, OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0, OF_0_17_0]
 )
 def test_attach_advises_no_resume_and_sigterm_waits_for_none(simclock, make_rig, release):
     rig, before = upgraded(make_rig, release)

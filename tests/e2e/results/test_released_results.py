@@ -5,8 +5,8 @@ Each folder of `tests/samples` has the results of its scenario as one release sa
 build of it. `format-1-agents-4` is from 0.4.0, `format-1-agents-4-parity` from 0.5.0, `format-1-agents-4-segments-4`
 from 0.6.0, `format-1-agents-5` from 0.7.0, `format-1-agents-6` from 0.8.0, `format-1-agents-6-segments-7` from 0.9.0,
 `format-1-agents-7` from 0.10.0, `format-1-agents-8` from 0.11.0, `format-1-agents-9` from 0.12.0,
-`format-1-agents-9-halts` from 0.13.0, `format-1-agents-10` from 0.14.0, `format-1-agents-11` from 0.15.0 and
-`format-1-agents-12` from 0.16.0. save_sample.py makes the next one.
+`format-1-agents-9-halts` from 0.13.0, `format-1-agents-10` from 0.14.0, `format-1-agents-11` from 0.15.0,
+`format-1-agents-12` from 0.16.0 and `format-1-agents-12-children` from 0.17.0. save_sample.py makes the next one.
 `full` has `trace: full`, and `recovered` has headers only and a host crash.
 `expected` is what that release printed from them. `uncollected` has runs as the hosts' disks held them, without the
 guests' checkpoints, and `stopped` has a detached one. `passed`, `failed` and `study` are of `judged.yaml`, and `silent`
@@ -20,7 +20,16 @@ import shutil
 import pytest
 
 from support.harness import wait_for
-from support.releases import OF_0_14_0, OF_0_15_0, OF_0_16_0, RELEASED, WITH_VERDICTS, as_before_0_4_0, without_votes
+from support.releases import (
+    OF_0_14_0,
+    OF_0_15_0,
+    OF_0_16_0,
+    OF_0_17_0,
+    RELEASED,
+    WITH_VERDICTS,
+    as_before_0_4_0,
+    without_votes,
+)
 
 
 @pytest.fixture(params=sorted(folder.name for folder in RELEASED.iterdir()))
@@ -220,7 +229,7 @@ def test_a_guest_that_moved_keeps_its_addresses_and_its_name(simclock):
 def test_a_run_keeps_the_verdict_that_its_release_gave(simclock, tmp_path, old, run, verdict):
     folder = shutil.copytree(RELEASED / old / run, tmp_path / run)
     before = json.loads((folder / "summary.json").read_text())
-    verdict = "inconclusive" if old in (OF_0_14_0, OF_0_15_0, OF_0_16_0) and run == "silent" else verdict
+    verdict = "inconclusive" if old in (OF_0_14_0, OF_0_15_0, OF_0_16_0, OF_0_17_0) and run == "silent" else verdict
     assert before["verdict"] == verdict and before["digest"] in simclock("verify", folder).stdout
     next(folder.glob("records/*.tape")).unlink()
     simclock("collect", folder)
@@ -243,7 +252,7 @@ def test_a_study_keeps_its_table(simclock, tmp_path, old):
 
 
 @pytest.mark.parametrize("lost", ["host0", "host1"])
-@pytest.mark.parametrize("old", [OF_0_15_0, OF_0_16_0])
+@pytest.mark.parametrize("old", [OF_0_15_0, OF_0_16_0, OF_0_17_0])
 def test_files_that_stayed_on_the_hosts_are_fetched_from_either(simclock, tmp_path, lost, old):
     folder = shutil.copytree(RELEASED / old / "left", tmp_path / "left")
     shutil.rmtree(folder / "agents" / lost)

@@ -7,9 +7,9 @@ from support.harness import ROOT
 
 RELEASED = ROOT / "tests/samples"
 OF_0_12_0, OF_0_13_0, OF_0_14_0 = "format-1-agents-9", "format-1-agents-9-halts", "format-1-agents-10"
-OF_0_15_0, OF_0_16_0 = "format-1-agents-11", "format-1-agents-12"
+OF_0_15_0, OF_0_16_0, OF_0_17_0 = "format-1-agents-11", "format-1-agents-12", "format-1-agents-12-children"
 # Those that have runs with checks, and a study.
-WITH_VERDICTS = [OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0]
+WITH_VERDICTS = [OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0, OF_0_17_0]
 
 
 def without_votes(folder):
