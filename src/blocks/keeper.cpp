@@ -6,7 +6,6 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include "base/disk_reserve.h"
 #include "base/disk_wait.h"
 #include "base/error.h"
 #include "base/link_counts.h"
@@ -30,7 +29,7 @@ constexpr uint32_t kMostSlotsReadForOne = 3;
 
 bool claim(Pack& pack, Pack::State from, Pack::State to) { return pack.state.compare_exchange_strong(from, to); }
 
-DiskSpace disk_of(const Tables& tables) { return disk_space(fs::path(tables.header.folder.data()).parent_path()); }
+fs::path disk_of(const Tables& tables) { return fs::path(tables.header.folder.data()).parent_path(); }
 
 bool has_one_name(const fs::path& file) {
   struct stat status {};
@@ -52,29 +51,35 @@ std::vector<PackUse> uses_of_packs(const Tables& tables) {
   return uses;
 }
 
+struct Emptying {
+  std::vector<PackNumber> packs;
+  std::optional<Reservation> room;
+};
+
 // Collecting takes room before it gives any, and gives none while a checkpoint has the same packs. So on a disk that is
 // short it empties only other packs, and even then leaves the records their room.
-std::vector<PackNumber> choose_within_room(const Tables& tables, double most_stored_for_each_used) {
+Emptying choose_within_room(Tables& tables, double most_stored_for_each_used) {
   const bool merges = most_stored_for_each_used == kMostStoredForEachUsed;
   const CollectionLimits limits{most_stored_for_each_used, tables.slots_in_a_full_pack(),
                                 merges ? kSmallPacksForAnyStore + 2 * tables.header.writers : SIZE_MAX};
   std::vector<PackUse> uses = uses_of_packs(tables);
   std::vector<PackNumber> chosen = choose_packs_to_empty(uses, limits);
   if (chosen.empty()) {
-    return chosen;
+    return {};
   }
-  const DiskSpace disk = disk_of(tables);
-  const auto leaves = [&](uint64_t bytes) {
+  const auto with_room = [&](RoomFor purpose) {
+    uint64_t bytes = 0;
     std::ranges::for_each(chosen, [&](PackNumber number) { bytes += tables.packs[number].live * kBlockBytes; });
-    return disk.free_bytes >= bytes;
+    auto room = chosen.empty() ? std::nullopt : Reservation::take(tables.header, purpose, disk_of(tables), bytes);
+    return room ? Emptying{chosen, std::move(room)} : Emptying{};
   };
-  if (leaves(kept_from_checkpoints(disk.size_bytes, tables.header.stored_bytes))) {
-    return chosen;
+  if (Emptying emptying = with_room(RoomFor::kSpare); emptying.room) {
+    return emptying;
   }
   std::erase_if(uses,
                 [&](const PackUse& use) { return !has_one_name(tables.path_of(tables.packs[use.number].serial)); });
   chosen = choose_packs_to_empty(std::move(uses), limits);
-  return leaves(kLastDiskReserve) ? chosen : std::vector<PackNumber>{};
+  return with_room(RoomFor::kCompaction);
 }
 
 // Workers may hold it open for long, and it would keep its room.
@@ -181,14 +186,14 @@ bool Keeper::write_one(Haste haste) {
   return oldest != 0;
 }
 
-bool Keeper::write(PackNumber number, Haste haste) {
+bool Keeper::write(PackNumber number, Haste haste, RoomFor purpose) {
   Pack& pack = tables_.packs[number];
   if (!claim(pack, Pack::State::kSealed, Pack::State::kBusy)) {
     return false;
   }
   Pack::State outcome = Pack::State::kSealed;
   const OnExit tell([&] { pack.state = outcome; });
-  demand_room(unwritten_bytes(number));
+  const Reservation room = reserve(purpose, unwritten_bytes(number));
   NewPack made(tables_, number);
   for (uint32_t slot = 0; slot < pack.slots; ++slot) {
     const BlockId block = tables_.slots[place_at(number, slot)].block;
@@ -205,16 +210,15 @@ bool Keeper::write(PackNumber number, Haste haste) {
   return true;
 }
 
-// A disk that other things have nearly filled may still have room for a small run.
-bool Keeper::has_room_for(uint64_t bytes) const {
-  const DiskSpace disk = disk_of(tables_);
-  return disk.free_bytes >= bytes + kept_from_files(disk.size_bytes, tables_.header.stored_bytes);
-}
-
-void Keeper::demand_room(uint64_t bytes) {
-  while (!has_room_for(bytes)) {
+// Others may be freeing room, or may take less than they have reserved. So only a look beside no such work is final.
+Reservation Keeper::reserve(RoomFor purpose, uint64_t bytes) {
+  for (;;) {
+    const uint64_t settled = tables_.header.settled_bytes;
+    if (auto reservation = Reservation::take(tables_.header, purpose, disk_of(tables_), bytes)) {
+      return std::move(*reservation);
+    }
     if (!remove_dead() && !collect(kMostStoredOnAFullDisk)) {
-      throw FillsDisk();
+      tables_.header.reserved_bytes == settled ? throw NoRoom(purpose) : rest(tables_);
     }
   }
 }
@@ -233,10 +237,19 @@ bool Keeper::remove_if_dead(PackNumber number) {
     return false;
   }
   // Only one that is open or pinned can gain a block.
-  if (const Locked locked(tables_, pack.lock); pack.pins > 0 || pack.live > 0 ||
-                                               !(claim(pack, Pack::State::kSealed, Pack::State::kFree) ||
-                                                 claim(pack, Pack::State::kStored, Pack::State::kFree))) {
-    return false;
+  std::optional<Reservation> removal;
+  {
+    const Locked locked(tables_, pack.lock);
+    if (pack.pins > 0 || pack.live > 0) {
+      return false;
+    }
+    if (pack.state == Pack::State::kStored) {
+      removal.emplace(Reservation::for_removal(tables_.header));
+    }
+    if (!claim(pack, Pack::State::kSealed, Pack::State::kFree) &&
+        !claim(pack, Pack::State::kStored, Pack::State::kFree)) {
+      return false;
+    }
   }
   if (pack.buffer != 0) {
     tables_.free_buffer_of(pack);
@@ -250,7 +263,8 @@ bool Keeper::remove_if_dead(PackNumber number) {
 }
 
 bool Keeper::collect(double most_stored_for_each_used) {
-  std::vector<PackNumber> chosen = choose_within_room(tables_, most_stored_for_each_used);
+  Emptying emptying = choose_within_room(tables_, most_stored_for_each_used);
+  std::vector<PackNumber>& chosen = emptying.packs;
   const bool has_work = !chosen.empty();
   std::erase_if(chosen, [this](PackNumber number) {
     return !claim(tables_.packs[number], Pack::State::kStored, Pack::State::kEmptying);
@@ -308,10 +322,10 @@ uint64_t Keeper::unwritten_bytes(PackNumber number) const {
   return tables_.packs[number].buffer != 0 ? tables_.packs[number].slots * kBlockBytes : 0;
 }
 
-PackSummary Keeper::publish(PackNumber number, const fs::path& as) {
+PackSummary Keeper::publish(PackNumber number, const fs::path& as, RoomFor purpose) {
   Pack& pack = tables_.packs[number];
   ensure(pack.pins > 0 && pack.state != Pack::State::kOpen, "a pack was published that no listing has");
-  while (!write(number, Haste::kNone) && pack.buffer != 0) {
+  while (!write(number, Haste::kNone, purpose) && pack.buffer != 0) {
     rest(tables_);
   }
   const fs::path path = tables_.path_of(pack.serial);

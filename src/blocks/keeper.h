@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "base/disk_reserve.h"
 #include "blocks/pack_file.h"
 #include "blocks/store.h"
 
@@ -11,14 +12,10 @@ namespace simclock::blocks {
 // Writes a Store's sealed packs to the disk, and takes back the room of dead blocks. The agent's threads do so while
 // the workers go on, and a worker does when they have fallen behind. Any number may work at once.
 //
-// A disk's error throws std::system_error, and damage std::runtime_error. Neither loses a block.
+// A disk's error throws std::system_error, a refusal by its account NoRoom, and damage std::runtime_error. None loses a
+// block.
 class Keeper {
  public:
-  // Thrown rather than let guests' files take the last of the disk, which the records and checkpoints need.
-  struct FillsDisk : std::system_error {
-    FillsDisk() : std::system_error(ENOSPC, std::generic_category()) {}
-  };
-
   explicit Keeper(const Store& store) : tables_(*store.tables_) {}
 
   // Does some work, and returns false if there was none.
@@ -29,7 +26,7 @@ class Keeper {
   // The most that publishing it takes of the disk.
   [[nodiscard]] uint64_t unwritten_bytes(PackNumber number) const;
   // Gives a pack that a Listing has pinned a second name, unless something has that name.
-  PackSummary publish(PackNumber number, const std::filesystem::path& as);
+  PackSummary publish(PackNumber number, const std::filesystem::path& as, RoomFor purpose = RoomFor::kRecords);
   void unpin(PackNumber number);
 
   // Returns once there may be more work than when `rings` was asked.
@@ -44,13 +41,12 @@ class Keeper {
 
   // Each returns whether it has done anything.
   bool write_one(Haste haste);
-  bool write(PackNumber number, Haste haste);
+  bool write(PackNumber number, Haste haste, RoomFor purpose = RoomFor::kFiles);
   bool remove_dead();
   bool remove_if_dead(PackNumber number);
   bool collect(double most_stored_for_each_used);
 
-  [[nodiscard]] bool has_room_for(uint64_t bytes) const;
-  void demand_room(uint64_t bytes);
+  Reservation reserve(RoomFor purpose, uint64_t bytes);
   void move_blocks_out_of(const std::vector<PackNumber>& packs);
 
   Tables& tables_;

@@ -316,6 +316,8 @@ uint64_t Store::sum_of(BlockId block) const {
 
 uint64_t Store::bytes_owned_by(GuestId guest) const { return uint64_t{tables_->owned[guest]} * kBlockBytes; }
 
+RoomTally& Store::room() const { return tables_->header; }
+
 uint64_t Store::bytes_on_disk() const { return tables_->header.stored_bytes; }
 
 uint64_t Store::packs_removed() const { return tables_->header.packs_removed; }

@@ -12,6 +12,10 @@
 #include "base/packet.h"
 #include "blocks/name.h"
 
+namespace simclock {
+struct RoomTally;
+}
+
 namespace simclock::blocks {
 
 class Hints;
@@ -70,6 +74,7 @@ class Store {
   [[nodiscard]] uint64_t bytes_owned_by(GuestId guest) const;
   [[nodiscard]] uint64_t bytes_on_disk() const;
   [[nodiscard]] uint64_t packs_removed() const;
+  [[nodiscard]] RoomTally& room() const;
 
   [[nodiscard]] const NameKey& key() const;
   [[nodiscard]] Hints& hints() const;

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <climits>
 
+#include "base/disk_reserve.h"
 #include "blocks/hints.h"
 #include "blocks/name.h"
 #include "blocks/pack_file.h"
@@ -80,7 +81,7 @@ struct alignas(64) Writer {
   std::atomic<uint32_t> late_deaths;  // Since then, of its blocks in sealed packs.
 };
 
-struct Header {
+struct Header : RoomTally {
   NameKey key;
   std::array<char, PATH_MAX> folder;
   uint64_t first_id;
@@ -88,7 +89,6 @@ struct Header {
   uint32_t writers;
   std::atomic<bool> is_abandoned;
   std::atomic<uint32_t> bell;  // A futex, which counts up whenever a Keeper may have work.
-  std::atomic<uint64_t> stored_bytes;
   std::atomic<uint64_t> packs_removed;
   alignas(64) std::atomic<BlockId> last_block;
 

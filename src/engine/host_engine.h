@@ -15,6 +15,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/disk_reserve.h"
 #include "base/task.h"
 #include "blocks/listing.h"
 #include "engine/images/spooled_pack.h"
@@ -71,6 +72,7 @@ struct HostJob {
   std::string bundle_folder;
   std::vector<guest::Sighting> known_answers;  // About those files and the host's. No guest may get another.
   std::string scratch_folder;                  // Empty, and the caller's to remove.
+  std::string checkpoints_folder;              // Only to see what they take of the disk.
   std::vector<int> cpus;                       // The cores that this host's workers may use.
   std::vector<GuestId> traced_guests;
   std::optional<RestorePoint> restore;
@@ -149,7 +151,7 @@ struct Replayed {
 
 struct Broken {
   enum class Cause : uint8_t {
-    kWorkerDied,  // Killed, crashed, or stopped by its host (a full disk): worth repeating.
+    kWorkerDied,  // Killed, crashed, or stopped by its host (a failing disk): worth repeating.
     kHostUnfit,   // The host lacks a kernel feature or a resource.
     kPeerLink,
     kReplayDiffers,  // Or the workers cannot take a new plan as they are.
@@ -161,6 +163,11 @@ struct Broken {
   std::string reason;
   uint32_t peer = 0;  // For kPeerLink.
   SIMCLOCK_FIELDS(cause, reason, peer)
+
+  static Broken for_lack_of_room(const std::exception& error, const std::string& for_what) {
+    return {is_unforeseen_lack_of_room(error) ? Cause::kDiskRefusedFiles : Cause::kGuestsFillDisk,
+            "its disk has no room " + for_what};
+  }
 };
 
 using EngineEvent = std::variant<Recorded, Holding, PermitWanted, CheckpointWritten, Finished, Broken, Replayed>;

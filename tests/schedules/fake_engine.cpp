@@ -32,8 +32,8 @@ std::string last_two_names(const fs::path& piece) { return piece.parent_path().f
 WrittenPack write_piece(const fs::path& path, uint64_t length) {
   Bytes bytes(length);
   world().random.fill(bytes);
-  if (!fits_beside_reserve(path.parent_path(), length)) {
-    throw_no_room();
+  if (!has_room(RoomFor::kSpare, path.parent_path(), length)) {
+    throw NoRoom(RoomFor::kSpare);
   }
   FileDescriptor::open(path, O_WRONLY | O_CREAT | O_TRUNC).write_all(bytes);
   return {path, length, toy_guests().piece_checksums[last_two_names(path)] = hash64(bytes)};
@@ -262,7 +262,7 @@ struct HostEngine::State {
     }
     return true;
   } catch (const std::runtime_error& error) {
-    const bool is_full = dynamic_cast<const blocks::Keeper::FillsDisk*>(&error) != nullptr;
+    const bool is_full = dynamic_cast<const NoRoom*>(&error) != nullptr;
     die({is_full ? Broken::Cause::kGuestsFillDisk : Broken::Cause::kWorkerDied, error.what()});
     return false;
   }

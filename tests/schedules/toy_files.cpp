@@ -105,8 +105,7 @@ std::map<GuestId, ToyFileImage> ToyFiles::save(const std::vector<GuestId>& guest
   }
   const engine::CheckpointWritten report{.at = answer.at, .block_packs = listing.pinned()};
   const OnExit unpin([&] { keeper_.unpin(report.block_packs); });
-  CheckpointRoom room;
-  keeper_.add_to_checkpoint(report, folder, room, [&](engine::WrittenPack pack) {
+  keeper_.add_to_checkpoint(report, folder, [&](engine::WrittenPack pack) {
     pack.name = folder / pack.name;
     answer.pieces.push_back(std::move(pack));
   });

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <atomic>
 
-#include "base/disk_reserve.h"
 #include "base/hash.h"
 #include "base/on_exit.h"
 #include "base/parallel.h"
@@ -23,8 +22,6 @@ struct Missing : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-struct NoRoom : std::exception {};
-
 struct Unreachable : std::exception {
   Unreachable(HostId host, const std::string& file, const NetworkError& error)
       : trouble(cannot_reach(host, fmt::format("{} for {}", host_name(host), file), error)) {}
@@ -37,8 +34,12 @@ std::filesystem::path folder_beside(const std::filesystem::path& own, HostId oth
   return agents / host_name(other) / own.parent_path().filename() / own.filename();
 }
 
-bool can_do_without(Obtain::Purpose purpose) {
-  return purpose == Obtain::Purpose::kNewCheckpoint || purpose == Obtain::Purpose::kAhead;
+RoomFor room_class_of(const StoredFile& file, Obtain::Purpose purpose) {
+  using enum Obtain::Purpose;
+  // Once there are final files, no guest needs room any more.
+  return purpose == kLiveLog || is_final_file(file.name)  ? RoomFor::kRecords
+         : purpose == kNewCheckpoint || purpose == kAhead ? RoomFor::kSpare
+                                                          : RoomFor::kRecovery;
 }
 
 size_t threads_worth_using(const Obtain& request) {
@@ -53,8 +54,8 @@ size_t threads_worth_using(const Obtain& request) {
 
 }  // namespace
 
-Copier::Copier(Assignment assignment, FileStore& store, const Stocktaker& stocktaker, Detour& detour,
-               MailboxThread& janitor, size_t threads)
+Copier::Copier(Assignment assignment, FileStore& store, Stocktaker& stocktaker, Detour& detour, MailboxThread& janitor,
+               size_t threads)
     : assignment_(std::move(assignment)),
       store_(store),
       stocktaker_(stocktaker),
@@ -78,10 +79,8 @@ void Copier::post(std::function<decltype(Notice::body)(const std::stop_token&)> 
       answer = job(stop);
     } catch (const Unreachable& error) {
       answer = error.trouble;
-    } catch (const NoRoomForRecords& error) {
-      answer = Trouble{Trouble::Kind::kShortForRecords, error.what()};
     } catch (const std::exception& error) {
-      answer = trouble_with_disk(error);
+      answer = stocktaker_.trouble_for(error);
     }
     if (!stop.stop_requested()) {
       assignment_.tell(std::move(answer));
@@ -93,16 +92,14 @@ void Copier::obtain(Obtain request) {
   post([this, request = std::move(request)](const std::stop_token& stop) {
     try {
       return obtain_all(request, stop);
-    } catch (const NoRoom&) {
-      return Obtained{.id = request.id, .fits = false};
-    } catch (const NoRoomForRecords&) {
-      // The coordinator makes room only once a recovery's requests have their answers.
-      return request.purpose == Obtain::Purpose::kLiveLog || request.purpose == Obtain::Purpose::kReread
-                 ? throw
-                 : Obtained{.id = request.id, .fits = false};
     } catch (const std::system_error& error) {
-      return can_do_without(request.purpose) && is_lack_of_room(error) ? Obtained{.id = request.id, .fits = false}
-                                                                       : throw;
+      // The coordinator makes room only once a recovery's requests have their answers.
+      if (!is_lack_of_room(error) || request.purpose == Obtain::Purpose::kLiveLog ||
+          request.purpose == Obtain::Purpose::kReread) {
+        throw;
+      }
+      stocktaker_.note_failure(error);
+      return Obtained{.id = request.id, .fits = false};
     }
   });
 }
@@ -133,12 +130,10 @@ void Copier::merge(Merge request) {
     RemoteFiles remote(assignment_.session->address_book, 1);
     try {
       const auto read = [&](size_t log) {
-        demand_room(Obtain::Purpose::kNewCheckpoint, logs[log].length);
+        await_room(RoomFor::kSpare, logs[log].length);
         return read_small_log(request.logs[log], remote, stop);
       };
       answer.volume = write_volume(store_, request.volume, logs, read).value_or(answer.volume);
-    } catch (const NoRoom&) {
-      return answer;
     } catch (const std::runtime_error&) {
       return answer;  // What the run cannot do without meets the same disk and network, and reports them.
     }
@@ -209,21 +204,11 @@ void Copier::await_room_of_old_files() {
   }
 }
 
-void Copier::demand_room(Obtain::Purpose purpose, uint64_t bytes) {
-  const auto fits = [&] {
-    const DiskSpace space = disk_space(store_.folder());
-    const auto kept = can_do_without(purpose) ? kept_from_checkpoints : kept_from_recoveries;
-    return space.free_bytes >= bytes + kept(space.size_bytes, stocktaker_.file_bytes());
-  };
-  if (purpose == Obtain::Purpose::kLiveLog) {
-    return demand_room_for_records(store_.folder(), bytes);
-  }
-  if (fits()) {
-    return;
-  }
-  janitor_.drain();
-  if (!fits()) {
-    throw NoRoom();
+// What is being removed counts as free.
+void Copier::await_room(RoomFor purpose, uint64_t bytes) {
+  if (!has_room(purpose, store_.folder(), bytes)) {
+    janitor_.drain();
+    demand_room(purpose, store_.folder(), bytes);
   }
 }
 
@@ -235,10 +220,7 @@ void Copier::obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFil
       (is_final ? store_.holds_final_file(file, [] {}) || store_.take_from_checkpoints(file) : store_.holds(file))) {
     return;
   }
-  // No guest needs room any more.
-  const auto demand = [&](uint64_t bytes) {
-    is_final ? demand_room_for_records(store_.folder(), bytes) : demand_room(purpose, bytes);
-  };
+  const auto demand = std::bind_front(&Copier::await_room, this, room_class_of(file, purpose));
   const OnExit leave_no_part([&] {
     std::error_code ignored;
     std::filesystem::remove(store_.folder() / (file.name + kPartialSuffix), ignored);

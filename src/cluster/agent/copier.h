@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/disk_reserve.h"
 #include "cluster/agent/detour.h"
 #include "cluster/agent/stocktaker.h"
 #include "cluster/store/file_store.h"
@@ -15,7 +16,7 @@ namespace simclock::cluster {
 class Copier {
  public:
   // `janitor` is where files are removed in the background.
-  Copier(Assignment assignment, FileStore& store, const Stocktaker& stocktaker, Detour& detour, MailboxThread& janitor,
+  Copier(Assignment assignment, FileStore& store, Stocktaker& stocktaker, Detour& detour, MailboxThread& janitor,
          size_t threads);
 
   void obtain(Obtain request);
@@ -34,14 +35,14 @@ class Copier {
   Obtained obtain_all(const Obtain& request, const std::stop_token& stop);
   void obtain_one(const Wanted& wanted, Obtain::Purpose purpose, RemoteFiles& remote, const std::stop_token& stop);
   std::optional<std::string> read_small_log(const Wanted& wanted, RemoteFiles& remote, const std::stop_token& stop);
-  void demand_room(Obtain::Purpose purpose, uint64_t bytes);
+  void await_room(RoomFor purpose, uint64_t bytes);
   // Returns their names.
   std::vector<std::string> check_new(const std::vector<StoredFile>& files, const std::stop_token& stop);
   void shed(const std::vector<Wanted>& files);
 
   Assignment assignment_;
   FileStore& store_;
-  const Stocktaker& stocktaker_;
+  Stocktaker& stocktaker_;
   Detour& detour_;
   MailboxThread& janitor_;
   size_t threads_;

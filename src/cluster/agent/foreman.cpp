@@ -13,7 +13,7 @@ Foreman::Foreman(const Assignment& assignment, FileStore& store, Copier& copier,
                  PeerLinks& peers, const Start& start)
     : shares_(start.replay ? start.replay->shares_on(assignment.session->host).size() : 1),
       replaying_(start.replay.value_or(Replay{}).lost_on(assignment.session->host)),
-      log_(assignment, store),
+      log_(assignment, store, stocktaker),
       workplace_{assignment,          store, copier, stocktaker, peers, log_, std::bind_front(&Foreman::tell, this),
                  leaving_.get_token()} {
   const HostId host = assignment.session->host;

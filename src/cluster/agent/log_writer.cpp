@@ -1,7 +1,5 @@
 #include "cluster/agent/log_writer.h"
 
-#include "base/disk_reserve.h"
-#include "cluster/protocol/election.h"
 #include "cluster/store/log_format.h"
 
 namespace simclock::cluster {
@@ -17,17 +15,15 @@ constexpr uint64_t kLargeBatchBytes = 16 << 20;
 
 }  // namespace
 
-LogWriter::LogWriter(Assignment assignment, FileStore& store)
+LogWriter::LogWriter(Assignment assignment, FileStore& store, Stocktaker& stocktaker)
     : assignment_(std::move(assignment)),
       name_(log_name(assignment_.epoch, assignment_.session->host)),
       log_(store, name_),
-      thread_([this](const std::stop_token& stop) {
+      thread_([this, &stocktaker](const std::stop_token& stop) {
         try {
           write_until(stop);
-        } catch (const NoRoomForRecords& error) {
-          assignment_.tell(Trouble{Trouble::Kind::kShortForRecords, error.what()});
         } catch (const std::exception& error) {
-          assignment_.tell(trouble_with_disk(error));
+          assignment_.tell(stocktaker.trouble_for(error));
         }
       }) {}
 

@@ -8,6 +8,7 @@
 
 #include "cluster/agent/assignment.h"
 #include "cluster/agent/bundle_watch.h"
+#include "cluster/agent/stocktaker.h"
 #include "cluster/store/live_log.h"
 
 namespace simclock::cluster {
@@ -15,7 +16,7 @@ namespace simclock::cluster {
 // Appends the workers' segments to this host's log. All that arrives during one sync shares the next.
 class LogWriter {
  public:
-  LogWriter(Assignment assignment, FileStore& store);
+  LogWriter(Assignment assignment, FileStore& store, Stocktaker& stocktaker);
 
   // Blocks while too much is not yet committed, which is how a slow disk anywhere slows the clock.
   void append(engine::Recorded segment, const std::stop_token& stop);

@@ -54,12 +54,10 @@ Capacity measure_capacity(const fs::path& data_folder) {
       read_if_offered("/proc/sys/kernel/random/boot_id") + read_if_offered("/proc/sys/kernel/hostname");
   rlimit descriptors{};
   getrlimit(RLIMIT_NOFILE, &descriptors);
-  std::error_code error;
-  const fs::space_info space = fs::space(data_folder, error);
   Capacity capacity{.machine = hash64(as_view(identity)),
                     .cores = std::max<uint32_t>(allowed_cpus().size(), 1),
                     .memory_bytes = number_in("/proc/meminfo", "MemAvailable:").value_or(0) * 1024,
-                    .disk_bytes = error ? 0 : space.available,
+                    .disk_bytes = disk_space(data_folder).free_bytes,
                     .descriptors = descriptors.rlim_cur};
   apply_control_groups(capacity, read_if_offered("/proc/self/cgroup"), "/sys/fs/cgroup");
   return capacity;

@@ -125,7 +125,9 @@ Runner::Runner(Workplace& workplace, Start start, Share share)
           give_up({Trouble::Kind::kOtherProgram, error.what()});
         } catch (const std::exception& error) {
           const std::scoped_lock lock(mutex_);
-          give_up({is_fault_of_disk(error) ? Trouble::Kind::kDisk : Trouble::Kind::kHost, error.what()});
+          give_up(is_lack_of_room(error) && workplace_ != nullptr
+                      ? workplace_->stocktaker.trouble_for(error)
+                      : Trouble{is_fault_of_disk(error) ? Trouble::Kind::kDisk : Trouble::Kind::kHost, error.what()});
         }
       }) {}
 
@@ -235,6 +237,7 @@ engine::HostJob Runner::prepare_job() {
                       .bundle_folder = scratch_ / "bundle",
                       .scratch_folder = scratch_ / kWorkFolder,
                       .traced_guests = setup.settings.traced_guests};
+  job.checkpoints_folder = store_.folder() / kCheckpointsFolder;
   job.stop_at = setup.settings.stop_at;
   job.beat = session_->address_book.host_timeout;
   job.hold_at = start_.hold_at.value_or(kNever);

@@ -5,6 +5,7 @@
 #include "base/disk_reserve.h"
 #include "base/hash.h"
 #include "cluster/agent/machine.h"
+#include "cluster/protocol/election.h"
 #include "cluster/transport/mailbox.h"
 #include "guest/world.h"
 
@@ -101,14 +102,11 @@ Stock Stocktaker::take_stock() {
   for (const auto& [guest, weight] : seen.weights) {
     all_weights += weight;
   }
-  uint64_t file_bytes = 0;
   for (const auto& [guest, weight] : seen.weights) {
     // An image also has the memory of the guest's own processes, which the workers' does not.
     const uint64_t memory = std::max<uint64_t>(seen.memory_bytes * (weight / all_weights), seen.images[guest]);
     stock.guests[guest] = {memory, bytes_taken_by(seen.folders[guest]) + seen.blocks[guest], seen.blocks[guest]};
-    file_bytes += stock.guests[guest].file_bytes;
   }
-  file_bytes_ = file_bytes;
   return stock;
 }
 
@@ -120,6 +118,21 @@ void Stocktaker::tell(const Assignment& listener, bool has_refused_files) {
   } catch (const std::system_error&) {
     // The coordinator goes by the last one. A failing disk is reported by those who cannot do without it.
   }
+}
+
+void Stocktaker::note_failure(const std::exception& error) {
+  if (is_unforeseen_lack_of_room(error)) {
+    tell(true);
+  }
+}
+
+Trouble Stocktaker::trouble_for(const std::exception& error) {
+  // A host that cannot vote can take no part in making room.
+  if (!is_lack_of_room(error) || disk_space(store_.folder()).free_bytes < kLeastDiskToVote) {
+    return trouble_with_disk(error);
+  }
+  note_failure(error);
+  return {Trouble::Kind::kShortForRecords, error.what()};
 }
 
 void Stocktaker::keep_telling() {

@@ -32,8 +32,10 @@ class Stocktaker {
   // And goes on doing so. Only one thread may call it.
   void keep_telling();
 
-  // Of all its guests, when last measured.
-  [[nodiscard]] uint64_t file_bytes() const { return file_bytes_; }
+  // If the disk has refused a write although it showed room, the coordinator learns how much the run had of it.
+  void note_failure(const std::exception& error);
+  // Does that, and gives what to tell of a write that the epoch cannot do without.
+  Trouble trouble_for(const std::exception& error);
 
  private:
   struct Seen {
@@ -54,7 +56,6 @@ class Stocktaker {
   std::mutex mutex_;
   Seen seen_;
   std::map<Share, uint64_t> memory_by_share_;
-  std::atomic<uint64_t> file_bytes_{0};
   std::jthread thread_;
 };
 

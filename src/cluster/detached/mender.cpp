@@ -57,7 +57,7 @@ bool fetch_again(const StoredFile& file, const Hosts& sources, FileStore& store,
       return false;
     }
   };
-  return fits_beside_reserve(store.folder(), file.length + file.length / 8) &&
+  return has_room(RoomFor::kSpare, store.folder(), file.length + file.length / 8) &&
          (std::ranges::any_of(sources, fetch_from) || store.mend(file));
 }
 

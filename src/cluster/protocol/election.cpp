@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/disk_reserve.h"
+
 #include "cluster/protocol/lineage.h"
 
 namespace simclock::cluster {
@@ -96,7 +98,9 @@ std::string describe_lost_file(const std::string& name) {
 }
 
 Trouble trouble_with_disk(const std::exception& error) {
-  return {dynamic_cast<const SpoiltLog*>(&error) != nullptr ? Trouble::Kind::kSpoiltLog : Trouble::Kind::kDisk,
+  return {dynamic_cast<const SpoiltLog*>(&error) != nullptr ? Trouble::Kind::kSpoiltLog
+          : is_lack_of_room(error)                          ? Trouble::Kind::kFullDisk
+                                                            : Trouble::Kind::kDisk,
           error.what()};
 }
 

@@ -26,6 +26,7 @@ struct HostStanding {
   WallTime last_heard;
   bool went_silent = false;  // It may be alive behind a cut, unlike one whose connection closed.
   std::string refusal;       // Why it could not join, if it has not since.
+  bool is_full = false;      // It was left out for having no room to vote, and has not been back.
 
   std::optional<HostId> apart_from;  // It was on another side of a split than that host.
 

@@ -29,7 +29,7 @@ class KeeperChoice {
       const Stock* stock = stocks.of(host);
       room_[host] = stock == nullptr ? DiskSpace::kNoLimit
                                      : stock->disk_free_bytes + stock->passing_bytes + in_packs[host] - files[host] -
-                                           kept_from_recoveries(stock->disk_size_bytes, files[host]);
+                                           kept_from(RoomFor::kRecovery, stock->disk_size_bytes, files[host]);
     }
     for (const StoredFile& file : history.files()) {
       for (const HostId host : members_with(file)) {

@@ -690,9 +690,12 @@ bool Leader::awaits_missing_hosts(const Obstacle& obstacle) {
 }
 
 void Leader::fail_for(const Obstacle& obstacle, const std::string& advice) {
-  const Verdict verdict{Verdict::Kind::kFailed, obstacle.reason + roster_.explain_absences(last_cause_) + advice,
-                        Remedy::kMoreHosts,
-                        obstacle.kind == Obstacle::Kind::kLostLog || obstacle.kind == Obstacle::Kind::kLostFinalFile};
+  Verdict verdict{Verdict::Kind::kFailed, obstacle.reason + roster_.explain_absences(last_cause_) + advice,
+                  Remedy::kMoreHosts,
+                  obstacle.kind == Obstacle::Kind::kLostLog || obstacle.kind == Obstacle::Kind::kLostFinalFile};
+  if (obstacle.kind == Obstacle::Kind::kNoMajority && !roster_.where(&HostStanding::is_full).empty()) {
+    verdict.cause = FailureCause::kFullDisks;
+  }
   obstacle.kind == Obstacle::Kind::kNoMajority ? end(verdict) : give_up(verdict);
 }
 

@@ -267,7 +267,7 @@ struct Trouble {
   enum class Kind : uint8_t {
     kWorker,         // A worker died.
     kHost,           // The host lacks a kernel feature or a resource.
-    kDisk,           // Its disk is full or failing, or its data folder changed under it.
+    kDisk,           // Its disk is failing, or its data folder changed under it.
     kPeer,           // It cannot reach `peer`.
     kShortOfMemory,  // No fault: the plan gave it more than it has room for.
     kShortOfDisk,
@@ -277,6 +277,7 @@ struct Trouble {
     kWrongAddress,  // The address of `peer` leads it to another host.
     kCannotReplay,  // No fault: all workers must go back to the checkpoint.
     kSpoiltLog,     // A copy of a log that it was counted on for is gone or damaged.
+    kFullDisk,      // Its disk is so full that it cannot vote.
   };
   Kind kind = Kind::kWorker;
   std::string reason;

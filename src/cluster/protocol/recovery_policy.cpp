@@ -41,6 +41,8 @@ Decision RecoveryPolicy::on_trouble(const Scene& scene, HostId host, const Troub
     case Trouble::Kind::kHost:
       return scene.nothing_has_run() ? unfit : Decision(LeaveOut{host, trouble.reason, true});
     case Trouble::Kind::kDisk:
+    case Trouble::Kind::kFullDisk:
+      roster_.of(host).is_full = trouble.kind == Trouble::Kind::kFullDisk;
       return LeaveOut{host, trouble.reason, true};
     case Trouble::Kind::kSpoiltLog:
       return LeaveOut{host, trouble.reason, true, true};

@@ -36,6 +36,7 @@ void Roster::connect(HostId host, uint32_t machine, WallTime now) {
   its.machine = machine;
   its.last_heard = now;
   its.went_silent = false;
+  its.is_full = false;
   its.refusal.clear();
   its.bar.reset();
   its.is_leaving = false;

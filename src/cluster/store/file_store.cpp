@@ -191,7 +191,7 @@ bool FileStore::mend(const StoredFile& file) {
   const bool is_here =
       stamp && (stamp->size >= file.length || mendable_length(folder_, file.name, stamp->size) >= file.length);
   return is_here && gets_parity(file.name) && fetch(file, [&](uint64_t offset, const auto& on_chunk) {
-           demand_room_for_records(folder_, file.length - offset);
+           demand_room(RoomFor::kRecords, folder_, file.length - offset);
            return read_mended(folder_, file.name, offset, file.length - offset, on_chunk);
          });
 }
@@ -299,7 +299,7 @@ void FileStore::detach(const std::string& name) const {
   const fs::path path = folder_ / name;
   if (const auto stamp = stamp_of(path); stamp && stamp->names > 1) {
     const DiskWait waiting(path);
-    demand_room_for_records(path, stamp->size);
+    demand_room(RoomFor::kRecords, path, stamp->size);
     detach_from_hard_links(path);
   }
 }

@@ -57,7 +57,7 @@ class FileStore {
   bool take_from_checkpoints(const StoredFile& file);
   // Extends a sound beginning of the file if there is one, and otherwise replaces it. Returns whether it now holds it.
   bool fetch(const StoredFile& file, const Source& source);
-  // The same from this host's own damaged copy and its parity. Throws NoRoomForRecords.
+  // The same from this host's own damaged copy and its parity. Throws NoRoom.
   bool mend(const StoredFile& file);
   // Puts the files, and the folders that lead to them, on disk. They then count as copies, until the next epoch.
   // A final file's parity goes with it.
@@ -65,7 +65,7 @@ class FileStore {
   // Makes the log that this host's workers append to.
   [[nodiscard]] FileDescriptor begin_log(const std::string& name) const;
   // Before a log grows: if it has other names, as in a backup, they keep what they have and it goes on as a copy.
-  // Throws NoRoomForRecords.
+  // Throws NoRoom.
   void detach(const std::string& name) const;
   void begin_epoch(Epoch epoch);
   // Syncs files that are no copies, and may have been pruned.

@@ -70,7 +70,7 @@ StoredFile LiveLog::append_and_sync(const std::vector<Frame>& frames) {
   }
   for (const Frame& frame : frames) {
     const DiskWait waiting(path_);
-    demand_room_for_records(path_, frame.bytes.size());
+    demand_room(RoomFor::kRecords, path_, frame.bytes.size());
     write(frame);
   }
   parity_.flush();

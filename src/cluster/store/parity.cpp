@@ -287,7 +287,7 @@ void ParityWriter::flush() try {
       stripe_->length < stripe_->row_bytes() ? stripe_->place_of(stripe_->length) + 2 * kBlockBytes : kCheckBytes;
   const ByteView stored = bytes_of(*stripe_).first(offsetof(ParityStripe, checks) + std::min(used, kCheckBytes));
   make_folders_for(run_folder_, path_.lexically_relative(run_folder_));
-  demand_room_for_records(path_.parent_path(), stored.size());
+  demand_room(RoomFor::kRecords, path_.parent_path(), stored.size());
   detach_from_hard_links(path_);
   const auto file = FileDescriptor::open(path_, O_WRONLY | O_CREAT);
   file.seek(stripes_before_ * sizeof(ParityStripe));
@@ -406,7 +406,7 @@ bool read_and_renew_parity(const fs::path& run_folder, const std::string& name, 
   stored.only_compare();
   const bool is_right = read_through(stored);
   // The new parity takes less than an eighth, and must leave as much free as that of a file which is sent.
-  if (!is_right || stored.is_stored() || !fits_beside_reserve(run_folder, data_bytes + data_bytes / 8)) {
+  if (!is_right || stored.is_stored() || !has_room(RoomFor::kSpare, run_folder, data_bytes + data_bytes / 8)) {
     return is_right;
   }
   const std::string part = parity_name(name) + ".again" + kPartialSuffix;

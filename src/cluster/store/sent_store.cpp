@@ -1,7 +1,6 @@
 #include "cluster/store/sent_store.h"
 
 #include <fcntl.h>
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include "base/disk_reserve.h"
@@ -59,7 +58,7 @@ class Intake {
                  "cannot write");
       flushed_ = end_;
       drop_parity_if_cramped();
-      if (struct statvfs disk{}; fstatvfs(file_.get(), &disk) == 0 && disk.f_bavail * disk.f_frsize < kLeastFreeBytes) {
+      if (disk_space(run_folder_).free_bytes < kLeastFreeBytes) {
         throw std::system_error(ENOSPC, std::generic_category());
       }
     }
@@ -79,7 +78,7 @@ class Intake {
  private:
   // Every host has the file, so its parity must not be what keeps a run from fitting.
   void drop_parity_if_cramped() {
-    if (parity_ && !fits_beside_reserve(run_folder_, received_)) {
+    if (parity_ && !has_room(RoomFor::kSpare, run_folder_, received_)) {
       parity_.reset();
       fs::remove(run_folder_ / parity_name_);
     }

@@ -71,7 +71,7 @@ void CatalogWriter::repeat_file(GuestId guest, uint32_t number, size_t entry) {
 }
 
 void CatalogWriter::flush() {
-  demand_room_for_records(path_.parent_path(), unwritten_.size());
+  demand_room(RoomFor::kRecords, path_.parent_path(), unwritten_.size());
   FileDescriptor::open(path_, O_WRONLY | O_CREAT | O_APPEND).write_all(unwritten_);
   flushed_.add(unwritten_);
   unwritten_.clear();

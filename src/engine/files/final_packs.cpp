@@ -21,18 +21,19 @@ FinalPacks::FinalPacks(const blocks::Store& store, std::vector<blocks::BlockId> 
     is_used[blocks::slot_of(place)] = true;
   }
   blocks::Keeper keeper(store);
+  const CountedStore counted(store.room());
   for (const auto& [number, id] : listing.pinned()) {
     sources_.resize(std::max<size_t>(sources_.size(), number + 1));
     if (Source& source = sources_[number]; !source.is_used.empty()) {
       source.id = id;
-      keep_or_copy(source, keeper.publish(number, folder_ / pack_name(id)), store.bytes_on_disk());
+      keep_or_copy(source, keeper.publish(number, folder_ / pack_name(id)));
     }
     keeper.unpin(number);
   }
   close_new_pack();
 }
 
-void FinalPacks::keep_or_copy(Source& source, const blocks::PackSummary& summary, uint64_t stored_bytes) {
+void FinalPacks::keep_or_copy(Source& source, const blocks::PackSummary& summary) {
   const std::filesystem::path path = folder_ / pack_name(source.id);
   const blocks::PackFile file(path);
   uint64_t used_bytes = 0;
@@ -43,10 +44,8 @@ void FinalPacks::keep_or_copy(Source& source, const blocks::PackSummary& summary
   }
   // Copying only spares room later, so it must not take what the catalog, the parity and the records need now.
   // A pack that is nearly all waste is worth more of the room, since other hosts would have to take that waste too.
-  const DiskSpace disk = disk_space(folder_);
-  const uint64_t left_free =
-      8 * used_bytes < end ? kLastDiskReserve : kept_from_checkpoints(disk.size_bytes, stored_bytes);
-  if (2 * used_bytes >= end || disk.free_bytes < used_bytes + left_free) {
+  const RoomFor purpose = 8 * used_bytes < end ? RoomFor::kCompaction : RoomFor::kSpare;
+  if (2 * used_bytes >= end || !has_room(purpose, folder_, used_bytes)) {
     return files_.push_back({path, summary.length, summary.checksum});
   }
   source.copies.resize(file.table().size());

@@ -36,7 +36,7 @@ class FinalPacks {
     std::vector<Place> copies;  // The same, if it is not kept.
   };
 
-  void keep_or_copy(Source& source, const blocks::PackSummary& summary, uint64_t stored_bytes);
+  void keep_or_copy(Source& source, const blocks::PackSummary& summary);
   Place copy(ByteView stored, uint64_t sum);
   void close_new_pack();
 

@@ -14,6 +14,7 @@ constexpr size_t kMostTendingThreads = 4;
 
 BlockKeeper::BlockKeeper(const HostJob& job, size_t workers, const std::function<void(EngineEvent)>& on_event)
     : memory_(blocks::Store::create(job.scratch_folder, workers, job.host)), store_(memory_), keeper_(store_) {
+  job.checkpoints_folder.copy(store_.room().checkpoints_folder.data(), store_.room().checkpoints_folder.size() - 1);
   if (job.restore) {
     note_restore(*job.restore);
   }
@@ -105,11 +106,11 @@ bool BlockKeeper::is_new(Instant at, PackId pack) {
 }
 
 void BlockKeeper::add_to_checkpoint(const CheckpointWritten& report, const std::filesystem::path& folder,
-                                    CheckpointRoom& disk, const std::function<void(WrittenPack)>& on_new) {
+                                    const std::function<void(WrittenPack)>& on_new) {
   for (const auto& [number, id] : report.block_packs) {
     if (is_new(report.at, id)) {
-      disk.demand(folder, keeper_.unwritten_bytes(number));
-      const blocks::PackSummary summary = keeper_.publish(number, folder / pack_name(id));
+      demand_room(RoomFor::kSpare, folder, keeper_.unwritten_bytes(number));
+      const blocks::PackSummary summary = keeper_.publish(number, folder / pack_name(id), RoomFor::kSpare);
       on_new({pack_name(id), summary.length, summary.checksum});
     }
   }

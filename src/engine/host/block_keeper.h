@@ -26,7 +26,7 @@ class BlockKeeper {
   void begin_checkpoint(Instant committed);
   // Gives the checkpoint those of a worker's packs that it does not have yet, and tells of each. It throws as a
   // blocks::Keeper does, and for a lack of room.
-  void add_to_checkpoint(const CheckpointWritten& report, const std::filesystem::path& folder, CheckpointRoom& disk,
+  void add_to_checkpoint(const CheckpointWritten& report, const std::filesystem::path& folder,
                          const std::function<void(WrittenPack)>& on_new);
   // That checkpoint counts, and has these pieces. Those that are here may have blocks of this host's too.
   void note_committed(Instant at, const std::vector<std::string>& paths);

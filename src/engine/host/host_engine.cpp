@@ -103,6 +103,7 @@ struct HostEngine::State {
   std::optional<ProgramCopier> copier;
   WritingCores writing_cores;
   BlockKeeper blocks;
+  CountedStore counted{blocks.store().room()};
   std::list<WorkerProcess> processes;
   std::list<WorkerProcess> retiring;
   std::optional<RelayThread> relay;
@@ -161,8 +162,7 @@ void HostEngine::take_plan(const HostJob& job, const Heirs& heirs, std::map<uint
       state.processes.splice(state.processes.end(), earlier, process);
     } else {
       state.processes.emplace_back(job.worker_program, worker, state.free_writer(earlier), state.world_file,
-                                   std::make_unique<Spool>(state.writing_cores, state.blocks, job.scratch_folder),
-                                   state.on_event);
+                                   std::make_unique<Spool>(state.writing_cores, state.blocks), state.on_event);
     }
     state.processes.back().post(worker, job_file, state.sitting->descriptors);
   }

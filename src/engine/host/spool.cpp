@@ -53,7 +53,7 @@ void WritingCores::unlock() {
 // One checkpoint's packs, each on a thread of its own.
 class Spool::Writing {
  public:
-  explicit Writing(Spool& spool) : spool_(spool), disk_(spool.scratch_) {}
+  explicit Writing(Spool& spool) : spool_(spool) {}
   Writing(const Writing&) = delete;
   ~Writing() {
     running_.clear();
@@ -76,7 +76,7 @@ class Spool::Writing {
       std::optional<WrittenPack> written;
       unless_failed([&] {
         const DiskWait waiting(spool_.folder_);
-        written = pack.write(spool_.folder_, disk_, slots, stop);
+        written = pack.write(spool_.folder_, slots, stop);
       });
       return written;
     };
@@ -93,7 +93,7 @@ class Spool::Writing {
       has_failed_ = true;
     }
     unless_failed([&] {
-      spool_.blocks_.add_to_checkpoint(report, spool_.folder_, disk_, [this](WrittenPack pack) {
+      spool_.blocks_.add_to_checkpoint(report, spool_.folder_, [this](WrittenPack pack) {
         names_.push_back(pack.name);
         written_.push_back(std::move(pack));
       });
@@ -122,8 +122,7 @@ class Spool::Writing {
     } catch (const blocks::Abandoned&) {
       throw;
     } catch (const std::exception& error) {
-      const auto* of_system = dynamic_cast<const std::system_error*>(&error);
-      if (!has_failed_.exchange(true) && (of_system == nullptr || !is_lack_of_room(*of_system))) {
+      if (!has_failed_.exchange(true) && !is_lack_of_room(error)) {
         failure_ = error.what();
       }
     }
@@ -137,7 +136,6 @@ class Spool::Writing {
   }
 
   Spool& spool_;  // While it is lent, nothing changes its size or folder.
-  CheckpointRoom disk_;
   MutableByteView mapped_;
   std::atomic<bool> has_failed_ = false;
   std::optional<std::string> failure_;
@@ -146,10 +144,9 @@ class Spool::Writing {
   std::deque<std::future<std::optional<WrittenPack>>> running_;
 };
 
-Spool::Spool(WritingCores& cores, BlockKeeper& blocks, std::filesystem::path scratch)
+Spool::Spool(WritingCores& cores, BlockKeeper& blocks)
     : cores_(cores),
       blocks_(blocks),
-      scratch_(std::move(scratch)),
       memory_(check_call(memfd_create("simclock-spool", MFD_CLOEXEC), "cannot make a spool")) {}
 
 Spool::~Spool() {

@@ -46,7 +46,7 @@ class WritingCores {
 // Fresh memory costs more than writing does, so the agent makes it ready beforehand, by what the last checkpoint took.
 class Spool {
  public:
-  Spool(WritingCores& cores, BlockKeeper& blocks, std::filesystem::path scratch);
+  Spool(WritingCores& cores, BlockKeeper& blocks);
   ~Spool();
 
   [[nodiscard]] int descriptor() const { return memory_.get(); }
@@ -72,7 +72,6 @@ class Spool {
 
   WritingCores& cores_;
   BlockKeeper& blocks_;
-  std::filesystem::path scratch_;  // Where the guests' files are.
   FileDescriptor memory_;
   std::mutex mutex_;
   std::condition_variable_any arrived_;

@@ -10,11 +10,11 @@
 #include <fstream>
 
 #include "base/common_heap.h"
+#include "base/disk_reserve.h"
 #include "base/error.h"
 #include "base/on_exit.h"
 #include "base/serialize.h"
 #include "base/sparse_memory.h"
-#include "blocks/keeper.h"
 #include "engine/host/shared_task.h"
 #include "engine/host/worker_launch.h"
 #include "engine/worker/worker.h"
@@ -187,10 +187,9 @@ void run_worker(int argument_count, char** /*arguments*/, const PrepareGuests& p
     simulate(agent, prepare_guests);
   } catch (const InputError& error) {
     agent.report(Broken{Broken::Cause::kHostUnfit, error.what()});
-  } catch (const blocks::Keeper::FillsDisk&) {
-    agent.report(Broken{Broken::Cause::kGuestsFillDisk, "its disk has no room for the files that its guests leave"});
   } catch (const std::exception& error) {
-    agent.report(Broken{Broken::Cause::kWorkerDied, error.what()});
+    agent.report(is_lack_of_room(error) ? Broken::for_lack_of_room(error, "for its guests' files")
+                                        : Broken{Broken::Cause::kWorkerDied, error.what()});
   }
   _exit(1);
 }

@@ -22,9 +22,9 @@ constexpr uint64_t kPositionsInASweep = uint64_t{1} << 36;
 
 }  // namespace
 
-ImageWriter::ImageWriter(ImageMemory& memory, std::filesystem::path folder, CheckpointRoom& disk, uint32_t worker,
-                         Instant at, Instant committed, AgentsHelp help)
-    : memory_(memory), packs_(memory.chunks, std::move(help), std::move(folder), disk, worker, at) {
+ImageWriter::ImageWriter(ImageMemory& memory, std::filesystem::path folder, uint32_t worker, Instant at,
+                         Instant committed, AgentsHelp help)
+    : memory_(memory), packs_(memory.chunks, std::move(help), std::move(folder), worker, at) {
   // Only now are the last checkpoint's spooled packs written. If they are gone, so is that checkpoint.
   if (const auto last = std::exchange(memory_.unmeasured_packs, std::nullopt)) {
     for (const auto& [file, plain_bytes] : *last) {

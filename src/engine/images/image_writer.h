@@ -28,8 +28,8 @@ struct StoredImage {
 class ImageWriter final : public ByteSink, public BlockSink {
  public:
   // `folder` is the checkpoint's, and `committed` the instant of the last that the hosts are sure to keep.
-  ImageWriter(ImageMemory& memory, std::filesystem::path folder, CheckpointRoom& disk, uint32_t worker, Instant at,
-              Instant committed, AgentsHelp help = {});
+  ImageWriter(ImageMemory& memory, std::filesystem::path folder, uint32_t worker, Instant at, Instant committed,
+              AgentsHelp help = {});
 
   StoredImage add(GuestId guest, const std::function<void(ByteSink&)>& save);
   // Returns the new packs, but for the spooled ones.

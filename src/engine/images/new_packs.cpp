@@ -25,9 +25,8 @@ void copy_to_slot(ByteView chunk, uint8_t* room) {
 
 }  // namespace
 
-NewPacks::NewPacks(ChunkIndex& index, AgentsHelp help, std::filesystem::path folder, CheckpointRoom& disk,
-                   uint32_t worker, Instant at)
-    : index_(index), help_(std::move(help)), folder_(std::move(folder)), disk_(disk), worker_(worker), at_(at) {}
+NewPacks::NewPacks(ChunkIndex& index, AgentsHelp help, std::filesystem::path folder, uint32_t worker, Instant at)
+    : index_(index), help_(std::move(help)), folder_(std::move(folder)), worker_(worker), at_(at) {}
 
 // A disk may come to hold its host's state eight times: it and its partner's, each in two checkpoints, and all that
 // again for a second local host. It should be no more than half full then.
@@ -46,7 +45,7 @@ NewPacks::Pack& NewPacks::begin_pack(bool is_spooled) {
   if (is_spooled) {
     pack.spooled = SpooledPack{pack_name(id), is_disk_precious()};
   } else {
-    pack.writer.emplace(folder_ / pack_name(id), disk_, is_disk_precious());
+    pack.writer.emplace(folder_ / pack_name(id), is_disk_precious());
   }
   return pack;
 }
@@ -109,7 +108,7 @@ ChunkSpan NewPacks::add(Kind kind, const std::optional<ChunkHash>& hash, ByteVie
   return enter(pack, kind, hash, chunk.size());
 }
 
-void NewPacks::demand_room(uint64_t bytes) const { disk_.demand(folder_, bytes); }
+void NewPacks::demand_room(uint64_t bytes) const { simclock::demand_room(RoomFor::kSpare, folder_, bytes); }
 
 uint64_t NewPacks::free_bytes() const { return disk_space(folder_).free_bytes; }
 

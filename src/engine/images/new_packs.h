@@ -24,8 +24,7 @@ class NewPacks {
   // A pack should die all at once. Patches are soon replaced, and what has outlived its pack is likely to last.
   enum class Kind : uint8_t { kPatches, kChanged, kLasting };
 
-  NewPacks(ChunkIndex& index, AgentsHelp help, std::filesystem::path folder, CheckpointRoom& disk, uint32_t worker,
-           Instant at);
+  NewPacks(ChunkIndex& index, AgentsHelp help, std::filesystem::path folder, uint32_t worker, Instant at);
 
   // It enters the chunk in the index too.
   ChunkSpan add(Kind kind, const std::optional<ChunkHash>& hash, ByteView chunk);
@@ -70,7 +69,6 @@ class NewPacks {
   ChunkIndex& index_;
   AgentsHelp help_;
   std::filesystem::path folder_;
-  CheckpointRoom& disk_;
   uint32_t worker_;
   Instant at_;
   std::vector<WrittenPack> written_;

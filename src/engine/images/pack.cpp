@@ -43,8 +43,8 @@ std::optional<PackId> pack_at(const std::filesystem::path& file) {
   return is_pack ? std::optional(pack) : std::nullopt;
 }
 
-PackWriter::PackWriter(const std::filesystem::path& file, CheckpointRoom& disk, bool saves_room)
-    : path_(file), disk_(disk), thorough_(saves_room ? ZSTD_createCCtx() : nullptr, ZSTD_freeCCtx) {
+PackWriter::PackWriter(const std::filesystem::path& file, bool saves_room)
+    : path_(file), thorough_(saves_room ? ZSTD_createCCtx() : nullptr, ZSTD_freeCCtx) {
   FileDescriptor::open(file, O_WRONLY | O_CREAT | O_TRUNC);
 }
 
@@ -85,7 +85,7 @@ void PackWriter::end_frame() {
 }
 
 void PackWriter::flush(ByteView bytes) {
-  disk_.demand(path_, bytes.size());
+  demand_room(RoomFor::kSpare, path_, bytes.size());
   FileDescriptor::open(path_, O_WRONLY | O_APPEND).write_all(bytes);
   flushed_.add(bytes);
 }

@@ -18,9 +18,7 @@
 
 struct ZSTD_CCtx_s;
 
-namespace simclock {
-class CheckpointRoom;
-}  // namespace simclock
+namespace simclock {}  // namespace simclock
 
 namespace simclock::engine {
 
@@ -57,7 +55,7 @@ struct WrittenPack {
 class PackWriter {
  public:
   // With `saves_room` it takes about twice as long, and a third less of the disk.
-  PackWriter(const std::filesystem::path& file, CheckpointRoom& disk, bool saves_room = false);
+  PackWriter(const std::filesystem::path& file, bool saves_room = false);
 
   void add(ByteView chunk);
   // The file is then whole, but not synced.
@@ -72,7 +70,6 @@ class PackWriter {
   void flush(ByteView bytes);
 
   std::filesystem::path path_;
-  CheckpointRoom& disk_;
   std::shared_ptr<ZSTD_CCtx_s> thorough_;
   PackTable table_;
   uint32_t first_open_chunk_ = 0;

@@ -11,9 +11,9 @@ std::optional<uint32_t> SpoolSlots::next_free(uint32_t slot, uint64_t within) co
   return std::nullopt;
 }
 
-std::optional<WrittenPack> SpooledPack::write(const std::filesystem::path& folder, CheckpointRoom& disk,
-                                              SpoolSlots spool, const std::stop_token& stop) const {
-  PackWriter pack(folder / name, disk, saves_room);
+std::optional<WrittenPack> SpooledPack::write(const std::filesystem::path& folder, SpoolSlots spool,
+                                              const std::stop_token& stop) const {
+  PackWriter pack(folder / name, saves_room);
   ByteView rest;
   for (auto slot = slots.begin(); const uint16_t length : lengths) {
     if (stop.stop_requested()) {

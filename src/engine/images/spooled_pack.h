@@ -41,8 +41,8 @@ struct SpooledPack {
   SIMCLOCK_FIELDS(name, saves_room, slots, lengths)
 
   // Nothing if it was stopped. Disk errors throw std::system_error.
-  [[nodiscard]] std::optional<WrittenPack> write(const std::filesystem::path& folder, CheckpointRoom& disk,
-                                                 SpoolSlots spool, const std::stop_token& stop = {}) const;
+  [[nodiscard]] std::optional<WrittenPack> write(const std::filesystem::path& folder, SpoolSlots spool,
+                                                 const std::stop_token& stop = {}) const;
 };
 
 }  // namespace simclock::engine

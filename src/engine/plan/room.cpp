@@ -59,7 +59,7 @@ double Room::fill_with(uint32_t host, const Party& party) const {
   const DiskUse use = use_of(offer.disk);
   const uint64_t files = use.guests.file_bytes + party.size.file_bytes;
   const uint64_t on_disk = files - use.bytes_in_packs - party.bytes_in_packs + use.fetched +
-                           bytes_to_fetch(host, party) + kept_from_recoveries(offer.disk_size_bytes, files);
+                           bytes_to_fetch(host, party) + kept_from(RoomFor::kRecovery, offer.disk_size_bytes, files);
   return std::max(share_of((held == memory_.end() ? 0 : held->second) + party.size.memory_bytes, offer.memory_bytes),
                   share_of(on_disk, offer.disk_bytes));
 }
@@ -69,8 +69,8 @@ double Room::checkpoint_fill_with(uint32_t host, const Party& party) const {
   DiskUse use = use_of(offer.disk);
   const GuestSize& guests = use.guests += party.size;
   // The live files, as much again for another host's copies or for what is rewritten, and a checkpoint of the memory.
-  const uint64_t needed =
-      2 * guests.file_bytes + guests.memory_bytes + kept_from_checkpoints(offer.disk_size_bytes, guests.file_bytes);
+  const uint64_t needed = 2 * guests.file_bytes + guests.memory_bytes +
+                          kept_from(RoomFor::kSpare, offer.disk_size_bytes, guests.file_bytes);
   return offer.disk_bytes == 0 ? 0 : share_of(needed, offer.disk_bytes + use.packs_there);
 }
 

@@ -3,7 +3,7 @@
 #include "base/coarse_clock.h"
 #include "base/disk_reserve.h"
 #include "base/serialize.h"
-#include "guest/world.h"
+#include "blocks/store.h"
 
 namespace simclock::engine {
 namespace {
@@ -13,9 +13,9 @@ namespace fs = std::filesystem;
 constexpr const char* kNetworkPiecePrefix = "network-";
 
 // It has the form of a pack, for the compression and the checksums.
-WrittenPack write_network_piece(const fs::path& path, CheckpointRoom& disk, const NetworkPiece& piece) {
+WrittenPack write_network_piece(const fs::path& path, const NetworkPiece& piece) {
   const std::string encoded = encode(piece);
-  PackWriter file(path, disk);
+  PackWriter file(path);
   for (size_t at = 0; at < encoded.size(); at += kLongestChunk) {
     file.add(as_view(std::string_view(encoded).substr(at, kLongestChunk)));
   }
@@ -54,8 +54,8 @@ CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forw
   const fs::path folder = order.folder;
   CheckpointWritten written{.worker = worker, .at = order.at, .began = coarse_wall_time()};
   const auto hand_over = [&](SpooledPack pack) { agent.report(CheckpointWritten{.spooled = std::move(pack)}); };
-  CheckpointRoom disk(guest::world().folders().scratch);
-  ImageWriter images(memory, folder, disk, worker, order.at, order.committed,
+  const CountedStore counted(blocks::host_store().room());
+  ImageWriter images(memory, folder, worker, order.at, order.committed,
                      {SpoolSlots(agent.spool()), order.first_spool_bytes, order.most_spool_bytes, hand_over});
   NetworkPiece piece{forwarder.save(order.at, network::mark_of(order.number)), guests.statuses()};
   written.label = label_of(piece, guests);
@@ -72,7 +72,7 @@ CheckpointWritten write_pieces(const WorkerCommand& order, uint32_t worker, Forw
     }
     written.pieces = images.finish();
     written.spool_wanted = images.new_packs().spool_wanted();
-    written.pieces.push_back(write_network_piece(folder / network_piece_name(worker), disk, piece));
+    written.pieces.push_back(write_network_piece(folder / network_piece_name(worker), piece));
   } catch (const std::system_error& error) {
     written.fits = is_lack_of_room(error) ? false : throw;
   }

@@ -120,8 +120,7 @@ TEST_F(StoreErrors, AnInventoryIsWholeWhileFoldersArePruned) {
 }
 
 TEST_F(StoreErrors, APackIsSummedAsItIsWritten) {
-  CheckpointRoom room;
-  engine::PackWriter writer(folder.path / "pack", room);
+  engine::PackWriter writer(folder.path / "pack");
   writer.add(as_view("a chunk"));
   const auto [name, length, checksum] = writer.finish();
   EXPECT_TRUE(FileStore(folder.path).holds({name, length, checksum}));
@@ -131,8 +130,7 @@ TEST_F(StoreErrors, APackIsSummedAsItIsWritten) {
 
 // XFS sets room aside by itself, as this test does.
 TEST_F(StoreErrors, AFinishedPackKeepsNoRoomPastItsEnd) {
-  CheckpointRoom room;
-  engine::PackWriter writer(folder.path / "pack", room);
+  engine::PackWriter writer(folder.path / "pack");
   writer.add(as_view("a chunk"));
   ASSERT_EQ(fallocate(FileDescriptor::open(folder.path / "pack", O_WRONLY).get(), FALLOC_FL_KEEP_SIZE, 0, 4 << 20), 0);
   ASSERT_GE(bytes_taken_by(folder.path), 4U << 20);

@@ -70,7 +70,7 @@ class Images : public testing::Test {
     Bytes spool(spool_bytes_);
     std::vector<SpooledPack> spooled;
     ImageWriter writer(
-        memory_, folder, room_, 0, now_, committed_at_,
+        memory_, folder, 0, now_, committed_at_,
         {SpoolSlots(spool), spool.size(), spool.size(), [&](SpooledPack pack) { spooled.push_back(std::move(pack)); }});
     std::map<GuestId, StoredImage> images;
     for (const auto& [guest, state] : guests_) {
@@ -79,7 +79,7 @@ class Images : public testing::Test {
     std::map<GuestId, Bytes> saved = guests_;
     writer.finish();
     for (const SpooledPack& pack : spooled) {
-      EXPECT_TRUE(pack.write(folder, room_, SpoolSlots(spool)));
+      EXPECT_TRUE(pack.write(folder, SpoolSlots(spool)));
     }
     own_bytes_written_ = stored() - before;
     const std::vector<std::string> earlier = files();
@@ -173,7 +173,6 @@ class Images : public testing::Test {
   FileDescriptor store_memory_;
   std::optional<blocks::Store> store_;
   std::vector<blocks::HeldBlock> file_;
-  CheckpointRoom room_;
   ImageMemory memory_;
   Instant now_;
   Instant committed_at_;
@@ -309,7 +308,7 @@ TEST_F(Images, ComeBackFromPacksThatSaveRoom) {
   }
   std::array<uint64_t, 2> lengths{};
   for (const bool saves_room : {false, true}) {
-    PackWriter writer(disk_.path / "pack", room_, saves_room);
+    PackWriter writer(disk_.path / "pack", saves_room);
     for (size_t at = 0; at < text.size(); at += kPage) {
       writer.add(as_view(std::string_view(text).substr(at, kPage)));
     }

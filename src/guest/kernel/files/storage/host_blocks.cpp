@@ -24,7 +24,7 @@ void use_store(const char* doing, Work work) {
   const machine::Machine::WorkerScope scope;
   try {
     work(blocks::host_store());
-  } catch (const blocks::Keeper::FillsDisk&) {
+  } catch (const NoRoom&) {
     end_worker_for_full_disk();
   } catch (const std::system_error& error) {
     errno = error.code().value();

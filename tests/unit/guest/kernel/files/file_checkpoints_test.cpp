@@ -42,7 +42,7 @@ class FileCheckpoints : public WithHostStore {
     now_ += 1s;
     fs::create_directory(checkpoint());
     const uint64_t before = bytes_read_by_this_process();
-    engine::ImageWriter writer(memory_, checkpoint(), room_, 0, now_, committed_);
+    engine::ImageWriter writer(memory_, checkpoint(), 0, now_, committed_);
     recipe_ = writer.add(0, [this](ByteSink& image) { folder_.save(image); }).recipe;
     writer.finish();
     pinned_ = writer.block_packs();
@@ -127,7 +127,6 @@ class FileCheckpoints : public WithHostStore {
   fs::path packs_ = world_.folders().scratch / "packs";
   ScratchFolder folder_{0, kCacheBytes, {[](auto) {}, [] { return 1; }}};
   Random random_{1, "file checkpoints"};
-  CheckpointRoom room_;
   engine::ImageMemory memory_;
   blocks::PackIds pinned_;
   std::set<blocks::PackId> published_;
