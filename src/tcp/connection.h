@@ -53,6 +53,8 @@ class Connection {
   }
   // The path carries no larger packets. What was sent in larger ones goes again at once.
   void limit_packets(Instant now, uint32_t mtu);
+  // The path may carry packets that large again.
+  void allow_packets(uint32_t mtu);
   // In kTimeWait: whether this SYN may end the wait and go to the listener.
   [[nodiscard]] bool yields_to(const Segment& syn) const;
 

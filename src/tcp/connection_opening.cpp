@@ -54,6 +54,7 @@ void Connection::agree_terms(const Segment& syn) {
   const uint16_t option_bytes = terms_.timestamps ? kTimestampOptionBytes : 0;
   const uint16_t peer_size = syn.mss != 0 ? std::max(syn.mss, kLeastSize) : kDefaultSegmentSize;
   terms_.send_size = std::min(peer_size, terms_.receive_size) - option_bytes;
+  terms_.largest_send_size = options_.max_segment != 0 ? terms_.send_size : peer_size - option_bytes;
   terms_.receive_size -= option_bytes;
   peer_timestamp_ = syn.timestamp;
   // Our own SYN went before the peer had agreed to timestamps.

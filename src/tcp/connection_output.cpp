@@ -35,9 +35,15 @@ void Connection::resume(Instant now) {
   }
 }
 
+void Connection::allow_packets(uint32_t mtu) {
+  if (const uint32_t size = terms_.send_size_for(mtu); size > terms_.send_size) [[unlikely]] {
+    terms_.send_size = size;
+    sender_.limit_segments(size);
+  }
+}
+
 void Connection::limit_packets(Instant now, uint32_t mtu) {
-  const uint32_t size = mtu - kIpHeaderBytes - kHeaderBytes - (terms_.timestamps ? kTimestampOptionBytes : 0);
-  if (size < terms_.send_size) {
+  if (const uint32_t size = terms_.send_size_for(mtu); size < terms_.send_size) {
     terms_.send_size = size;
     sender_.limit_segments(size);
     flush(now);

@@ -1,6 +1,7 @@
 """Overflowing listeners, dead local ports and narrow paths. Each test also runs in a VM, as its referee."""
 
 import json
+import zlib
 
 import pytest
 
@@ -111,6 +112,23 @@ def test_tcp_sends_again_at_once_what_was_too_large(simclock, kind, mtu):
     (got, seconds), sent = through_a_tunnel(simclock, kind, script, mtu, by_tcp=True)
     assert sent == [got, mtu - 52, mtu]
     assert seconds < 0.2  # The least timeout.
+
+
+def test_a_connection_tries_the_full_size_again_after_ten_minutes(simclock, kind):
+    script = """
+        until(1)
+        peer, seen = socket.create_connection(("tunnel", 7)), []
+        for at, size in ((2, 3000), (590, 1), (620, 1), (630, 3000)):
+            until(at)
+            peer.sendall(bytes(size))
+            time.sleep(1)
+            seen.append(peer.getsockopt(6, socket.TCP_MAXSEG))
+        print(seen)
+        peer.close()
+    """
+    (got, _), seen = through_a_tunnel(simclock, kind, script, 1400, by_tcp=True)
+    assert seen == [1348, 1348, 1448, 1348]
+    assert got == zlib.crc32(bytes(6002))
 
 
 def test_udp_cuts_its_datagrams_to_the_path_for_ten_minutes(simclock, kind):

@@ -77,6 +77,7 @@ class IpLayer {
     return is_local(destination) ? kMaxIpPacketBytes : path_mtus_.empty() ? mtu() : path_mtu(destination);
   }
   // From ICMP's "fragmentation needed". It is forgotten after ten minutes.
+  [[nodiscard]] bool has_met_a_narrow_path() const { return !path_mtus_.empty(); }
   void learn_path_mtu(Ipv4Address destination, size_t mtu);
   // The source address to use for a socket that is bound to `bound`, and to `device` unless that is 0.
   [[nodiscard]] Result<Ipv4Address> source_for(Ipv4Address destination, Ipv4Address bound, int device) const;

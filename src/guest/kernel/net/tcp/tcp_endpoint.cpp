@@ -135,6 +135,9 @@ TcpEndpoint::LentStreams& TcpEndpoint::loans() {
 }
 
 Result<size_t> TcpEndpoint::send(UserBuffer& buffer, size_t size, bool more) {
+  if (protocol_.ip().has_met_a_narrow_path()) [[unlikely]] {
+    connection_.allow_packets(protocol_.ip().mtu_to(flow_.remote.host));
+  }
   BufferSource source(buffer);
   const size_t sent = TRY(connection_.send(protocol_.now(), source, size, more));
   if (buffer.may_be_lent()) {
