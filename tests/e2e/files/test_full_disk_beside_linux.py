@@ -72,6 +72,34 @@ print(os.statvfs(".").f_bfree)
 
 
 @BOTH_KINDS
+def test_a_disk_runs_out_of_inodes(simclock, kind):
+    script = """
+open("held", "w").close()
+left = os.statvfs(".").f_ffree
+print(os.statvfs(".").f_files, sum(works(os.mknod, str(name)) for name in range(left + 9)) == left)
+print(works(os.mkdir, "folder"), works(os.open, ".", os.O_TMPFILE | os.O_RDWR), works(os.link, "held", "second"))
+with open("held"):
+    os.unlink("held"), os.unlink("second"), print(works(os.mknod, "next"))
+print(works(os.mknod, "next"), os.statvfs(".").f_ffree)
+"""
+    assert on_small_disk(simclock, kind, script) == "65536 True False False True False True 0".split()
+
+
+@BOTH_KINDS
+@pytest.mark.parametrize("more, kept", [({}, 3), ({"disk": "empty"}, 0)])
+def test_a_power_loss_gives_inodes_back(simclock, kind, more, kept):
+    script = """
+print(os.statvfs(".").f_ffree, flush=True)
+if time.time() % 86400 < 1:
+    [os.mknod(name) for name in "abc"], os.sync(), os.unlink("a"), [os.mkdir(name) for name in "wxyz"]
+    unnamed = os.open(".", os.O_TMPFILE | os.O_RDWR)
+    time.sleep(9)
+"""
+    before, after = on_small_disk(simclock, kind, script, events=[{"at": "1s", "kill": "a", "for": "1s", **more}])
+    assert int(before) - int(after) == kept
+
+
+@BOTH_KINDS
 @pytest.mark.parametrize("mode, grows", [(0, "True"), (1, "False"), (16, "True")])
 def test_a_failed_fallocate_keeps_all_that_it_could_get(simclock, kind, mode, grows):
     script = f"""

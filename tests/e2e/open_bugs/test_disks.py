@@ -2,7 +2,7 @@
 
 import pytest
 
-from support.open_bugs import beside_linux, on_the_way, open_bug, output_of
+from support.open_bugs import on_the_way, open_bug
 from support.python_guests import BOTH_KINDS, python
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
@@ -42,16 +42,3 @@ def test_bits_flip_on_time_behind_a_slow_request(simclock, kind):
     script = "file = uncached_file(); time.sleep(0.8); os.pread(file, 1, 0)"
     slow = {"at": "0.5s", "guest": "a", "set": {"disk": {"latency": "2s"}}}
     assert run_of(simclock, kind, script, slow).summary["corrupted"][0]["at_ns"] < 1.001e9
-
-
-@beside_linux("inodes are not counted")
-def test_a_disk_runs_out_of_inodes(simclock, kind):
-    script = """
-try:
-    for name in range(os.statvfs(".").f_ffree + 1):
-        os.mknod(str(name))
-except OSError as error:
-    print(errno.errorcode[error.errno])
-"""
-    guest = {"kind": kind, "cpu": "free", "run": python(script), "disk": {"size": "128MiB"}}
-    assert output_of(simclock, guest) == "ENOSPC"

@@ -21,7 +21,6 @@ TESTS_OF = {
     "A study's missing copies": ["resume_makes_the_missing_copies_of_a_completed_run"],
     "A checker that is mended by removing a file": ["a_checker_may_be_mended_by_removing_a_file"],
     "A study's first folder": ["a_finished_study_needs_no_folder_that_it_was_only_begun_in"],
-    "Inodes": ["a_disk_runs_out_of_inodes"],
     "Late flips in a VM": ["bits_flip_on_time_behind_a_slow_request"],
     "Damage that comes back": ["damage_that_a_kill_brings_back_is_read"],
     "A server's wrapper": ["a_server_is_down_if_its_wrapper_outlives_it"],

@@ -2,13 +2,13 @@
 #include <ext2fs/ext2fs.h>
 #include <sys/random.h>
 
+#include "guest/devices/ext4_shape.h"
 #include "guest/vm/init/init.h"
 
 namespace simclock::vm {
 namespace {
 
 constexpr uint64_t kJournalBytes = 32 << 20;
-constexpr uint64_t kLargestSmallDisk = (512 << 20) - 1;
 constexpr uint16_t kInodeBytes = 256;
 
 void check(errcode_t code) {
@@ -18,11 +18,10 @@ void check(errcode_t code) {
 }
 
 ext2_super_block parameters_for(uint64_t bytes) {
-  const bool is_small = bytes <= kLargestSmallDisk;
   ext2_super_block wanted{};
-  wanted.s_log_block_size = is_small ? 0 : 2;
+  wanted.s_log_block_size = devices::is_small_for_ext4(bytes) ? 0 : 2;
   wanted.s_rev_level = EXT2_DYNAMIC_REV;
-  wanted.s_inodes_count = bytes / (is_small ? 4096 : 16384);
+  wanted.s_inodes_count = devices::inodes_of_ext4(bytes);
   wanted.s_inode_size = kInodeBytes;
   wanted.s_min_extra_isize = wanted.s_want_extra_isize = sizeof(ext2_inode_large) - EXT2_GOOD_OLD_INODE_SIZE;
   wanted.s_desc_size = EXT2_MIN_DESC_SIZE_64BIT;

@@ -37,6 +37,7 @@ Result<Opened> make_unnamed_file(Process& process, int folder, const std::string
   }
   TRY(parent->check_access(process.credentials, W_OK | X_OK));
   auto file = std::make_shared<RegularFile>(new_node_in(*parent, process, S_IFREG | mode));
+  TRY(file->take_inode());
   file->place(parent, "#" + std::to_string(file->inode()));
   file->awaits_name = (flags & O_EXCL) == 0;
   return Opened{std::move(file), true};

@@ -141,8 +141,8 @@ struct statfs describe_mount(Kernel& kernel, const Node& node) {
     status.f_blocks = room.size;
     status.f_bfree = status.f_bavail = room.free();
   }
-  status.f_files = status.f_blocks / 4;
-  status.f_ffree = status.f_bfree / 4;
+  status.f_files = is_on_disk(mount) ? node.drive().disk().inodes() : status.f_blocks / 4;
+  status.f_ffree = is_on_disk(mount) ? node.drive().disk().free_inodes() : status.f_bfree / 4;
   status.f_fsid = {{static_cast<int>(facts.major), static_cast<int>(facts.minor)}};
   status.f_namelen = NAME_MAX;
   status.f_flags = kFlagsAreValid | ST_NOATIME | (node.check_mount_is_writable() ? 0 : ST_RDONLY) |

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "guest/devices/ext4_shape.h"
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/machine/machine.h"
@@ -81,6 +82,12 @@ Disk::Disk(Kernel& kernel, uint8_t number, FileMemory& shared_memory, devices::D
       faults_(faults),
       queue_(kernel.spec().disk_numbered(number), Random(guest::world().scenario().seed, "disk " + label()),
              guest::FaultDice("disk " + label())) {}
+
+// An event that changes the size stands for a neighbour's files or for a resize. Neither takes inodes away.
+uint64_t Disk::inodes() const {
+  return std::max(devices::inodes_of_ext4(kernel_.spec().disk_numbered(number_).size),
+                  devices::inodes_of_ext4(queue_.settings().size));
+}
 
 std::string Disk::label() const {
   return kernel_.spec().name + (number_ == 0 ? "" : " " + kernel_.spec().disks[number_ - 1].name);

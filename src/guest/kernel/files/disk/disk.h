@@ -91,6 +91,8 @@ class Disk final : private Timer {
   [[nodiscard]] uint64_t free_pages() const {
     return size_in_pages() - std::min(size_in_pages(), allocated.count() - released_pages + pages_of_names);
   }
+  [[nodiscard]] uint64_t inodes() const;
+  [[nodiscard]] uint64_t free_inodes() const { return inodes() - std::min(inodes(), inodes_taken); }
   // A write has found too little room, or a program has asked how much there is.
   void note_want_of_room() const { faults_.meet(number_, devices::DiskFaultWatch::kRoom); }
   // For a new file. Gives the first.
@@ -116,6 +118,7 @@ class Disk final : private Timer {
   std::function<void(Pages)> on_loss_of_failed;  // Some of them may have left the cache. It may not change that.
   PageSet open_to_stores;  // Dirty pages that have had a store since a sync of them last began. Stores reach no others.
   uint64_t pages_of_names = 0;  // Those of folders and of long symbolic links.
+  uint64_t inodes_taken = 0;    // By the nodes that the guest has made.
   uint64_t released_pages = 0;  // Allocated to deleted files, which a power loss may yet bring back.
 
  private:

@@ -66,6 +66,7 @@ Status take_room(const Place& place, Node& node) {
   if (!place.folder->is_on_disk()) {
     return {};
   }
+  TRY(node.take_inode());
   auto& folder = static_cast<StoredDirectory&>(*place.folder);
   const uint32_t growth = folder.growth_for(place.name);
   const uint32_t own = node.deleted() ? pages_for_new(node) : 0;

@@ -215,7 +215,9 @@ void Node::tell_watchers(uint32_t event, std::string_view name, uint32_t cookie)
 
 void Node::count_link(int change) {
   const bool had_name = !deleted();
+  const bool was_gone = is_gone();
   links_ += change;
+  count_inode(was_gone);
   if (own_pages_ > 0 && had_name == deleted()) {
     uint64_t& taken = drive().disk().pages_of_names;
     taken = had_name ? taken - own_pages_ : taken + own_pages_;
@@ -227,8 +229,29 @@ void Node::add_own_pages(uint32_t more) {
   drive().disk().pages_of_names += deleted() ? 0 : more;
 }
 
+Status Node::take_inode() {
+  if (!is_on_disk() || !is_gone()) {
+    return {};
+  }
+  if (drive().disk().free_inodes() == 0) {
+    drive().disk().note_want_of_room();
+    return Errno{ENOSPC};
+  }
+  takes_inode_ = true;
+  return {};
+}
+
+void Node::count_inode(bool was_gone) {
+  if (takes_inode_ && was_gone != is_gone()) {
+    uint64_t& taken = drive().disk().inodes_taken;
+    taken = was_gone ? taken + 1 : taken - 1;
+  }
+}
+
 void Node::count_open_file(int change) {
+  const bool was_gone = is_gone();
   open_files_ += change;
+  count_inode(was_gone);
   announce_if_gone();
 }
 

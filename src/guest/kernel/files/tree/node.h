@@ -92,6 +92,8 @@ class Node : public std::enable_shared_from_this<Node> {
   void count_link(int change);
   // A folder or a symbolic link takes these of its disk for as long as it has a name.
   void add_own_pages(uint32_t more);
+  // A node that the guest has made takes one of its disk's inodes for as long as it has a name or is open.
+  Status take_inode();
   void count_open_file(int change);
 
   // `status` comes zeroed.
@@ -167,6 +169,7 @@ class Node : public std::enable_shared_from_this<Node> {
 
  private:
   virtual void on_gone() {}
+  void count_inode(bool was_gone);
   [[nodiscard]] std::string path_by(const NodeName& name) const;
 
   Volume& volume_;
@@ -182,6 +185,7 @@ class Node : public std::enable_shared_from_this<Node> {
   bool open_to_all_;
   bool pristine_ = false;
   bool is_own_ = false;
+  bool takes_inode_ = false;
   bool is_mount_point_ = false;
   bool is_read_only_mount_ = false;
 };
