@@ -14,18 +14,19 @@ constexpr uint8_t kMostMerged = 44;
 
 }  // namespace
 
-void AckPolicy::on_data(Instant now, uint32_t size, bool is_pushed, uint32_t largest_size, Duration timeout) {
+void AckPolicy::on_data(Instant now, uint32_t size, bool is_pushed, uint32_t largest_size, Duration timeout,
+                        uint32_t window) {
   is_owed_ = true;
   duplicates_ = 0;
   measure_size(size, is_pushed, largest_size);
   const Duration gap = now - std::exchange(last_data_at_, now);
   if (delay_ == Duration::zero()) {
-    quick_acks_ = kMostQuickAcks;
+    allow_quick_acks(kMostQuickAcks, window);
     delay_ = to_microseconds(kMinDelay);
   } else if (gap < delay_) {
     delay_ = to_microseconds(std::min(delay_ / 2 + std::max(gap, kMinDelay / 2), timeout));
   } else if (gap > timeout) {
-    quick_acks_ = kMostQuickAcks;  // The peer is likely to be in slow start again.
+    allow_quick_acks(kMostQuickAcks, window);  // The peer is likely to be in slow start again.
   }
 }
 
@@ -72,8 +73,14 @@ void AckPolicy::put_off(Instant now) {
   deadline_ = now + kMaxDelay;
 }
 
-void AckPolicy::hurry(uint8_t segments) {
-  quick_acks_ = std::max(quick_acks_, segments);
+// Enough for slow start to fill half of the window.
+void AckPolicy::allow_quick_acks(uint8_t most, uint32_t window) {
+  const uint32_t wanted = window / (2U * full_size_);
+  quick_acks_ = std::max<uint32_t>(quick_acks_, std::min<uint32_t>(wanted == 0 ? 2 : wanted, most));
+}
+
+void AckPolicy::hurry(uint8_t segments, uint32_t window) {
+  allow_quick_acks(segments, window);
   is_dialogue_ = false;
   delay_ = to_microseconds(kMinDelay);
 }

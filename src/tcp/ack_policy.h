@@ -13,7 +13,8 @@ class AckPolicy {
  public:
   static constexpr uint8_t kMostQuickAcks = 16;
 
-  void on_data(Instant now, uint32_t size, bool is_pushed, uint32_t largest_size, Duration timeout);
+  // Here and below, `window` is the one that was last offered.
+  void on_data(Instant now, uint32_t size, bool is_pushed, uint32_t largest_size, Duration timeout, uint32_t window);
   // Data has come, and a hole is left. After the first few such segments, one acknowledgement may stand for several.
   void on_data_beside_holes(bool may_merge);
   void on_data_sent(Instant now);
@@ -32,7 +33,7 @@ class AckPolicy {
   // Owes one, and waits as long as it may for data to carry it.
   void put_off(Instant now);
   // Acknowledges the next few segments at once.
-  void hurry(uint8_t segments);
+  void hurry(uint8_t segments, uint32_t window);
   void set_dialogue(bool is_dialogue) { is_dialogue_ = is_dialogue; }
   // After a segment: makes what is owed due, or sets the timer.
   // `receivers_round_trip` is the estimate from arriving data, or zero.
@@ -51,6 +52,7 @@ class AckPolicy {
 
  private:
   void measure_size(uint32_t size, bool is_pushed, uint32_t largest_size);
+  void allow_quick_acks(uint8_t most, uint32_t window);
 
   Instant deadline_ = kNever;
   Instant last_data_at_;

@@ -98,7 +98,7 @@ bool Batcher::start_batch(Instant now, const Situation& situation) {
   } else if (first_ > size && is_worth_waiting(now, situation, largest)) {
     return false;
   }
-  batch_left_ = std::clamp((first_ + size - 1) / size, 1U, most);
+  batch_left_ = std::clamp((std::min<uint32_t>(first_, situation.peer_window_left) + size - 1) / size, 1U, most);
   return true;
 }
 

@@ -151,7 +151,7 @@ void Connection::note_congestion_marks(Instant now, const Segment& segment) {
     echoes_mark_ &= !segment.has(kCwr);
     if (is_marked && !echoes_mark_) {
       echoes_mark_ = true;
-      acks.hurry(2);
+      acks.hurry(2, receiver_.last_offered());
     }
   } else if (is_marked != echoes_mark_) {
     // DCTCP echoes exactly, so what came before the change gets an acknowledgement of its own.

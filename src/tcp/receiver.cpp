@@ -55,9 +55,9 @@ bool Receiver::on_data(Instant now, const Segment& segment, const Terms& terms, 
   } else {
     take_in_order(segment);
     if (!segment.payload.empty()) {
-      acks_.on_data(now, segment.payload.size(), segment.has(kPsh), terms.receive_size, timeout);
+      acks_.on_data(now, segment.payload.size(), segment.has(kPsh), terms.receive_size, timeout, last_offered());
       // Linux does this before it takes in what had waited behind a hole.
-      window_.time_window(now, segment.sequence + segment.payload.size(), window_end_ - acknowledged_);
+      window_.time_window(now, segment.sequence + segment.payload.size(), last_offered());
     }
   }
   if (has_holes()) {
@@ -137,7 +137,7 @@ bool Receiver::must_report_before(const Segment& segment) const {
 
 void Receiver::on_unusable(const Segment& segment) {
   if (segment.end() != segment.sequence) {
-    acks_.hurry(AckPolicy::kMostQuickAcks);
+    acks_.hurry(AckPolicy::kMostQuickAcks, last_offered());
     if (segment.sequence < next_) {
       reassembly().note_duplicate({segment.sequence, std::min(segment.end(), next_)});
     }
@@ -155,7 +155,7 @@ void Receiver::schedule_ack(Instant now, const Options& options, Duration round_
     return;
   }
   // While the window is closing, waiting for the program to read saves an update.
-  const bool is_window_steady = available() >= window_end_ - acknowledged_ || unread() < options.receive_low_water;
+  const bool is_window_steady = available() >= last_offered() || unread() < options.receive_low_water;
   if (next_ - acknowledged_ > acks_.full_size() && is_window_steady) {
     acks_.demand();
   }

@@ -52,15 +52,14 @@ class Receiver {
   [[nodiscard]] bool has_fin() const { return has_fin_; }
   [[nodiscard]] bool has_enough(const Options& options) const;
   [[nodiscard]] uint32_t window_left() const { return window_end_ > next_ ? window_end_ - next_ : 0; }
+  [[nodiscard]] uint32_t last_offered() const { return window_end_ - acknowledged_; }
   AckPolicy& acks() { return acks_; }
   [[nodiscard]] const AckPolicy& acks() const { return acks_; }
   ReceiveWindow& window() { return window_; }
   [[nodiscard]] const ReceiveWindow& window() const { return window_; }
 
  private:
-  [[nodiscard]] uint32_t available() const {
-    return window_.available(held(), acks_.full_size(), window_end_ - acknowledged_);
-  }
+  [[nodiscard]] uint32_t available() const { return window_.available(held(), acks_.full_size(), last_offered()); }
   [[nodiscard]] ReceiveWindow::Held held() const;
   [[nodiscard]] bool has_holes() const { return reassembly_ && reassembly_->has_holes(); }
   Reassembly& reassembly();

@@ -9,4 +9,4 @@ And in the least buffer the peer's segments are half a window, so each costs mor
 
 **Test:** `test_a_small_buffer_is_as_slow`, to within 3% of a VM.
 
-**Left:** with 8,192 bytes and a round trip of 0.4 ms we still take 0.84 of the VM's time, where it was 0.77. At 10 ms the two agree. It was not traced.
+**Left:** with 8,192 bytes and a round trip of 0.4 ms we still took 0.84 of the VM's time, which had [two further causes](bug-a-small-window-got-too-many-acknowledgements.md).

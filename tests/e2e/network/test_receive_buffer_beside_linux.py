@@ -26,8 +26,11 @@ def test_the_buffer_is_tuned_for_the_same_rate(simclock, vm_kernel, read_size):
     assert tuned_for("process") == pytest.approx(tuned_for("vm"), abs=3 * 1448)
 
 
-@pytest.mark.parametrize("size", [1, 2048, 4096, 6000])
-def test_a_small_buffer_is_as_slow(simclock, vm_kernel, size):
+@pytest.mark.parametrize(
+    "size, latency",
+    [(1, "5ms"), (2048, "5ms"), (4096, "5ms"), (6000, "5ms"), (6000, "1ms"), (7000, "100us"), (8192, "100us")],
+)
+def test_a_small_buffer_is_as_slow(simclock, vm_kernel, size, latency):
     reader = f"""
         listener = socket.socket()
         listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, {size})
@@ -44,7 +47,7 @@ def test_a_small_buffer_is_as_slow(simclock, vm_kernel, size):
 
     def seconds(kind):
         guests = {
-            "sink": python(reader, kind, cpu="free", access={"latency": "5ms"}),
+            "sink": python(reader, kind, cpu="free", access={"latency": latency}),
             "sender": python(writer, kind, cpu="free"),
         }
         return float(simclock.run({"duration": "10s", "guests": guests}).stdout("sink"))
