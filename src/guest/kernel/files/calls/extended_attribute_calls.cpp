@@ -36,6 +36,9 @@ bool may_see(Thread& thread, const std::string& name) { return !name.starts_with
 // `wanted` is R_OK or W_OK. To a reader, what it may not have is not there.
 Status check_can_use(Thread& thread, const Node& node, const std::string& name, int wanted) {
   const Credentials& who = thread.process().credentials;
+  if (wanted == W_OK) {
+    TRY(node.check_mount_is_writable());
+  }
   const Errno refusal{wanted == W_OK ? EPERM : ENODATA};
   if (name.starts_with("trusted.") || name.starts_with("security.")) {
     return is_privileged(thread) || (wanted == R_OK && may_see(thread, name)) ? Status{} : refusal;

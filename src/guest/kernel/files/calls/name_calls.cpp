@@ -73,8 +73,11 @@ SyscallResult sys_linkat(Thread& thread, int old_folder, UserString old_path, in
   note_new_name(thread.process(), node->name(), place.name);
   note_new_name(thread.process(), place.name, node->name());
   auto* regular = dynamic_cast<RegularFile*>(node.get());
+  if (!place.node) {
+    TRY(place.ends_in_slash ? Errno{ENOENT} : place.folder->check_mount_is_writable());
+  }
   if (!place.node && node->is_folder()) {
-    return Errno{place.ends_in_slash ? ENOENT : EPERM};
+    return Errno{node->mount() == place.folder->mount() && old_mount == place.folder->mount_point() ? EPERM : EXDEV};
   }
   if (!place.node && node->deleted() && (regular == nullptr || !regular->awaits_name)) {
     return Errno{ENOENT};

@@ -32,6 +32,11 @@ Status check_can_change(const Process& process, const Place& place) {
   return {};
 }
 
+// Linux asks this before it looks at the name.
+Status check_mount_of(const Place& place) {
+  return place.is_entry() ? place.folder->check_mount_is_writable() : Status{};
+}
+
 Status check_empty(const Process& process, Node& folder) {
   if (!TRY(static_cast<Directory&>(folder).list(process)).empty()) {
     return Errno{ENOTEMPTY};
@@ -127,6 +132,7 @@ Status check_places_for_move(const Place& from, const Place& to, uint32_t flags)
   if (!from.is_entry() || !to.is_entry()) {
     return Errno{from.is_entry() && (flags & RENAME_NOREPLACE) != 0 ? EEXIST : EBUSY};
   }
+  TRY(check_mount_of(from));
   if (!from.node || (exchange && !to.node)) {
     return Errno{ENOENT};
   }
@@ -174,6 +180,7 @@ Status add_name(const Process& process, const Place& place, const std::shared_pt
   if (place.ends_in_slash && !node->is_folder()) {
     return Errno{ENOENT};
   }
+  TRY(check_mount_of(place));
   if (!are_in_one_mount(*node, *place.folder)) {
     return Errno{EXDEV};
   }
@@ -186,6 +193,7 @@ Status add_name(const Process& process, const Place& place, const std::shared_pt
 }
 
 Status remove_file(const Process& process, const Place& place) {
+  TRY(check_mount_of(place));
   if (!place.node) {
     return Errno{ENOENT};
   }
@@ -204,6 +212,7 @@ Status remove_folder(const Process& process, const Place& place) {
   if (!place.is_entry()) {
     return Errno{place.name == "." ? EINVAL : ENOTEMPTY};
   }
+  TRY(check_mount_of(place));
   if (!place.node) {
     return Errno{ENOENT};
   }
