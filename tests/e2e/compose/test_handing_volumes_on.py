@@ -54,6 +54,14 @@ def test_a_volume_keeps_what_only_the_later_services_image_has(simclock, images)
     assert simclock.run(scenario, images=images).stdout("db") == "mine\ndefaults\n"
 
 
+def test_the_service_that_fills_a_volume_sees_that_too(simclock, images):
+    scenario = project(
+        setup=service("cat /out/*", "v:/out", image="tools"),
+        db=service("true", "v:/data", depends_on={"setup": COMPLETED}),
+    )
+    assert simclock.run(scenario, images=images).stdout("setup") == "defaults\n"
+
+
 def test_only_the_first_image_with_files_there_fills_a_volume(simclock, images):
     own = [folder("data"), file("data/shipped", "newer\n"), file("data/extra", "newer\n")]
     make_layout(simclock, busybox_layer(), own, into=simclock.folder / "images/newer")

@@ -5,6 +5,7 @@ import statistics
 
 import pytest
 
+from support.open_bugs import on_the_way, open_bug
 from support.python_guests import python
 
 SEND = """
@@ -52,6 +53,15 @@ def test_small_packets_catch_up_with_the_traffic_on_a_long_path(simclock, rate, 
     runs = simclock.start(path(4e6, probe=probe)), simclock.start(path(0, probe=probe, load=sender(4e6)))
     drawn, real = (statistics.mean(milliseconds_of_probes(run.wait())) for run in runs)
     assert drawn == pytest.approx(real, rel=error)
+
+
+@open_bug("there is too little room between dense packets to put background packets ahead of them")
+def test_dense_small_packets_are_as_slow_beside_background_traffic(simclock):
+    with on_the_way():
+        probe = sender(1e6, 100)
+        runs = simclock.start(path(4e6, probe=probe)), simclock.start(path(0, probe=probe, load=sender(4e6)))
+        drawn, real = (statistics.mean(milliseconds_of_probes(run.wait())) for run in runs)
+    assert drawn == pytest.approx(real, rel=0.05)
 
 
 def beside_background_and_beside_a_guest(simclock, middle, probe):
