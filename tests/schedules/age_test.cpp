@@ -534,6 +534,24 @@ TEST(Age, CollectNamesTheMembersThatItsClusterFileLeavesOut) {
   });
 }
 
+TEST(Age, CollectCallsTheHostsThatAResumeElsewhereHasBrought) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(2, 2);
+    last_long(schedule);
+    Command& run = schedule.run();
+    await_saving(schedule, 3);
+    ++run.interrupts;
+    schedule.finish(run);
+    schedule.guests.time_for_interval = 1ms;
+    schedule.cluster_file = cluster_file_of({0, 1, schedule.add_host()});
+    schedule.expect_saved_to_the_end(schedule.resume());
+    schedule.cluster_file = cluster_file_of({0, 1});
+    Command& collect = schedule.collect(&run.machine);
+    EXPECT_EQ(schedule.finish(collect).copies, schedule.ledger().copies());
+    EXPECT_FALSE(collect.has_said("host2"));
+  });
+}
+
 TEST(Age, CollectRenewsTheParityOfAnEndedRun) {
   for_each_seed(4, [](uint64_t seed) {
     Schedule schedule(1 + seed % 2, 1 + seed % 2);

@@ -1,5 +1,6 @@
-// Agents keep the guests' files of an ended run sound, with no command and no coordinator.
+// Agents keep what an ended run has left sound, with no coordinator.
 
+#include "cluster/coordinator/driving/site.h"
 #include "cluster/detached/mender.h"
 #include "cluster/store/setup.h"
 #include "schedules/operating.h"
@@ -9,12 +10,22 @@ namespace {
 
 using Contents = std::map<std::string, std::string>;
 
-Contents final_files_on(const Schedule& schedule, HostId host) {
+Contents files_on(const Schedule& schedule, HostId host, const std::string& folder) {
   Contents contents;
-  for (const auto& [name, file] : schedule.hosts[host]->disk.files_under(Audit::run_folder() + "/files")) {
+  for (const auto& [name, file] : schedule.hosts[host]->disk.files_under(Audit::run_folder() + '/' + folder)) {
     contents[name] = file->synced_bytes;
   }
   return contents;
+}
+
+Contents final_files_on(const Schedule& schedule, HostId host) { return files_on(schedule, host, "files"); }
+
+std::multiset<Contents::value_type> all_copies(const Schedule& schedule, const std::string& folder) {
+  std::multiset<Contents::value_type> copies;
+  for (HostId host = 0; host < schedule.hosts.size(); ++host) {
+    std::ranges::copy(files_on(schedule, host, folder), std::inserter(copies, copies.end()));
+  }
+  return copies;
 }
 
 HostId first_keeper(const Schedule& schedule) {
@@ -62,11 +73,17 @@ TEST(Mending, ASurveyOfTheHostDoesNotSpoilAFetch) {
     schedule.remove(keeper, "parity/");
     schedule.rot(keeper, "files/");
     const auto is_fetching = [&] { return final_files_on(schedule, keeper).size() > sound.size(); };
-    ASSERT_TRUE(schedule.run_until(is_fetching, Mender::kRestAtFirst + 1min));
+    for (const WallTime limit = schedule.world.scheduler.now + Mender::kRestAtFirst + 1min; !is_fetching();) {
+      ASSERT_LT(schedule.world.scheduler.now, limit);
+      schedule.world.scheduler.wait(&schedule.hosts[keeper]->disk.writes, schedule.world.scheduler.now + 1min);
+    }
     for (Machine* other : schedule.hosts) {
       other != schedule.hosts[keeper] ? schedule.cut(*other, *schedule.hosts[keeper], 3s) : void();
     }
-    schedule.finish(schedule.collect());
+    schedule.finish(schedule.start_command(nullptr, [](const Invocation& invocation) {
+      Site(invocation.cluster_file, invocation.results, 0, kRun).survey_run();
+      return Summary{};
+    }));
     schedule.run_for(1min);
     EXPECT_EQ(final_files_on(schedule, keeper), sound);
   });
@@ -77,14 +94,7 @@ TEST(Mending, ALostCopyOfAFinalFileIsMadeAgainOnJustOneHost) {
     Schedule schedule(4, 4);
     schedule.settings.copies = 2;
     schedule.expect_saved_to_the_end(schedule.run());
-    const auto all_copies = [&] {
-      std::multiset<Contents::value_type> copies;
-      for (HostId host = 0; host < schedule.hosts.size(); ++host) {
-        std::ranges::copy(final_files_on(schedule, host), std::inserter(copies, copies.end()));
-      }
-      return copies;
-    };
-    const auto before = all_copies();
+    const auto before = all_copies(schedule, "files");
     const HostId keeper = first_keeper(schedule);
     if (seed % 2 == 0) {
       make_it_a_run_of_another_build(schedule);
@@ -93,9 +103,91 @@ TEST(Mending, ALostCopyOfAFinalFileIsMadeAgainOnJustOneHost) {
     } else {
       schedule.remove(keeper, "files/");
     }
-    ASSERT_LT(all_copies().size(), before.size());
+    ASSERT_LT(all_copies(schedule, "files").size(), before.size());
     schedule.run_for(Mender::kRestAtFirst + 1min);
-    EXPECT_EQ(all_copies(), before);
+    EXPECT_EQ(all_copies(schedule, "files"), before);
+  });
+}
+
+TEST(Mending, LogsAndTheSetupAreFetchedAgain) {
+  for_each_seed(8, [](uint64_t seed) {
+    Schedule schedule(2, 2);
+    schedule.expect_saved_to_the_end(schedule.run());
+    make_it_a_run_of_another_build(schedule);
+    const auto setup = [&] {
+      return schedule.hosts[1]->disk.find_synced(Audit::run_folder() + "/setup")->synced_bytes;
+    };
+    const Contents logs = files_on(schedule, 1, "records");
+    const std::string sound_setup = setup();
+    schedule.remove(1, "parity/");
+    schedule.rot(1, kSetupFile);
+    schedule.remove(1, "records/");
+    if (seed % 2 == 0) {
+      schedule.run_for(Mender::kRestAtFirst + 1min);
+    } else {
+      EXPECT_EQ(schedule.finish(schedule.collect()).copies, 2U);
+    }
+    EXPECT_EQ(files_on(schedule, 1, "records"), logs);
+    EXPECT_EQ(setup(), sound_setup);
+  });
+}
+
+TEST(Mending, AnotherHostMakesTheCopyIfOneHasNoRoom) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(4, 4);
+    schedule.settings.copies = 2;
+    schedule.expect_saved_to_the_end(schedule.run());
+    const auto before = all_copies(schedule, "files");
+    const HostId keeper = first_keeper(schedule);
+    schedule.remove(keeper, "files/");
+    for (HostId host = 0; host < schedule.hosts.size(); ++host) {
+      host != keeper ? schedule.leave_free(host, kDiskReserve / 2) : void();
+    }
+    seed % 2 == 0 ? schedule.run_for(Mender::kRestAtFirst + 1min) : void(schedule.finish(schedule.collect()));
+    EXPECT_EQ(all_copies(schedule, "files"), before);
+  });
+}
+
+TEST(Mending, AFileThatTheDiskRefusesDoesNotHoldUpTheOthers) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(2, 2);
+    schedule.expect_saved_to_the_end(schedule.run());
+    Contents sound = final_files_on(schedule, 1);
+    const std::string first = schedule.ledger().outcome.value().files.at(0).name;
+    schedule.remove(1, "files/");
+    schedule.hosts[1]->disk.put(Audit::run_folder() + '/' + first + "/in-the-way", "");
+    schedule.run_for(Mender::kRestAtFirst + 1min);
+    ASSERT_EQ(sound.erase(first.substr(sizeof "files")), 1U);
+    ASSERT_FALSE(sound.empty());
+    EXPECT_THAT(final_files_on(schedule, 1), testing::IsSupersetOf(sound));
+  });
+}
+
+TEST(Mending, ASpareCopyGoesOnlyOnceOthersHaveProvedTheirs) {
+  for_each_seed(8, [](uint64_t seed) {
+    Schedule schedule(4, 4);
+    schedule.settings.copies = 2;
+    schedule.expect_saved_to_the_end(schedule.run());
+    make_it_a_run_of_another_build(schedule);
+    const auto before = all_copies(schedule, "files");
+    const HostId keeper = first_keeper(schedule);
+    schedule.crash(keeper);
+    schedule.run_for(Mender::kRestAtFirst + 1min);
+    ASSERT_GT(all_copies(schedule, "files").size(), before.size());
+    // Its copies look whole, and it cannot mend them.
+    if (seed % 2 == 0) {
+      schedule.remove(keeper, "parity/");
+      schedule.rot(keeper, "files/");
+      schedule.leave_free(keeper, kDiskReserve / 2);
+    }
+    for (HostId host = 0; host < schedule.hosts.size(); ++host) {
+      host != keeper ? schedule.kill_agent(host) : void();
+      schedule.start_agent(host);
+    }
+    schedule.run_for(Mender::kRestAtFirst + 1min);
+    auto after = all_copies(schedule, "files");
+    std::erase_if(after, [&](const auto& copy) { return !before.contains(copy); });
+    EXPECT_EQ(after, before);
   });
 }
 

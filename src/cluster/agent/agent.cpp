@@ -15,11 +15,13 @@
 #include "cluster/agent/hosted_run.h"
 #include "cluster/agent/loans.h"
 #include "cluster/agent/machine.h"
+#include "cluster/agent/mending.h"
 #include "cluster/agent/rereading.h"
 #include "cluster/agent/sent_intake.h"
 #include "cluster/agent/stall_watch.h"
 #include "cluster/agent/timing.h"
 #include "cluster/agent/traits.h"
+#include "cluster/transport/mailbox.h"
 #include "cluster/transport/reassurer.h"
 #include "guest/host_view.h"
 
@@ -229,6 +231,10 @@ void Agent::serve_connection(std::unique_ptr<Channel> channel, const Greeting& g
       say(*channel, switchboard_.ask(greeting.run, *request), {kTimeToJoin});
     } else if (const auto* check = std::get_if<CopyCheck>(&greeting.purpose)) {
       serve_copy_check(*channel, *check, run_folder(data_folder_, greeting.run), greeting.patience);
+    } else if (const auto* mending = std::get_if<MendCall>(&greeting.purpose)) {
+      const auto answer = [&] { return answer_mend_call(greeting.run, *mending, greeting.patience); };
+      say(*channel, while_reassuring(*channel, greeting.patience, run_folder(data_folder_, greeting.run), answer),
+          {kTimeToJoin});
     } else if (const auto* errand = std::get_if<FolderCall>(&greeting.purpose)) {
       const auto answer = [&] { return answer_folder_call(greeting.run, *errand); };
       say(*channel, while_reassuring(*channel, greeting.patience, run_folder(data_folder_, greeting.run), answer),
@@ -249,6 +255,33 @@ FolderAnswer Agent::answer_folder_call(const std::string& run, const FolderCall&
   return {};
 } catch (const std::runtime_error& error) {
   return {.refusal = error.what()};
+}
+
+void Agent::give_way(const std::string& run, bool is_unhurried) {
+  // Runs that are going on need the disk more.
+  constexpr Duration kRestAfterStep = 2ms;
+  if (is_unhurried) {
+    sleep_for(kRestAfterStep, {});
+  }
+  note_progress();
+  if (has_coordinator(run)) {
+    throw Disturbed{};
+  }
+}
+
+SoundCopies Agent::answer_mend_call(const std::string& run, const MendCall& call, Duration patience) {
+  // Several hosts may ask for the same copy.
+  constexpr Duration kRestBetweenTries = 50ms;
+  while (is_mending_.exchange(true)) {
+    sleep_for(kRestBetweenTries, {});
+    note_progress();
+  }
+  const OnExit done([&] { is_mending_ = false; });
+  if (const Seat seat = seat_in(run); seat.is_released || seat.is_given_up || is_draining_) {
+    return {};
+  }
+  return mend_copies(call, run_folder(data_folder_, run), find_run(run)->vote().ledger(),
+                     {key_, run, call.addresses, patience}, [&] { give_way(run, call.is_unhurried); });
 }
 
 void Agent::begin_draining() {

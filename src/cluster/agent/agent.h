@@ -50,6 +50,9 @@ class Agent {
   void begin_draining();
   [[nodiscard]] bool is_draining() const { return is_draining_; }
   bool has_coordinator(const std::string& run) { return switchboard_.has_session(run); }
+  struct Disturbed : std::exception {};
+  // For each step of work on a run's files outside an epoch. Throws Disturbed if a coordinator is at the same files.
+  void give_way(const std::string& run, bool is_unhurried);
   HostAnswer ask_coordinator(const std::string& run, const HostRequest& request) {
     return switchboard_.ask(run, request);
   }
@@ -69,6 +72,7 @@ class Agent {
                          Duration patience);
   Facts gather_facts(HostedRun& run, const std::filesystem::path& folder, const Inquiry& inquiry) const;
   FolderAnswer answer_folder_call(const std::string& run, const FolderCall& call);
+  SoundCopies answer_mend_call(const std::string& run, const MendCall& call, Duration patience);
   void tell_steward(const std::string& run);
   std::shared_ptr<HostedRun> find_run(const std::string& id);
 
@@ -86,6 +90,7 @@ class Agent {
   OwnNumbers own_numbers_;
   Switchboard switchboard_;
   std::atomic<bool> is_draining_ = false;
+  std::atomic<bool> is_mending_ = false;
   std::mutex mutex_;
   std::map<std::string, std::weak_ptr<HostedRun>> runs_;
   std::map<std::string, Version> last_accepted_;  // By run. Each is guarded by its HostedRun.

@@ -21,13 +21,6 @@ namespace fs = std::filesystem;
 
 constexpr size_t kBulkThreads = 4;
 
-void store_setup(const fs::path& folder, const std::string& file) {
-  write_file_durably(folder / kSetupFile, as_view(file));
-  ParityWriter parity(folder, parity_name(kSetupFile));
-  parity.add(as_view(file));
-  parity.flush();
-}
-
 // Every host of a run may ask every other for this.
 Vote outline_of(const Vote& vote) {
   Vote outline{vote.disk, vote.promised, std::nullopt, vote.confirmed, vote.confirmed_until};

@@ -9,13 +9,17 @@
 namespace simclock::cluster {
 namespace {
 
-void reread_scenario(const std::filesystem::path& folder, const Setup& setup, const std::stop_token& stop) {
+bool reread_setup(const std::filesystem::path& folder) {
   const std::string stored = read_if_there(folder / kSetupFile);
   const auto read_setup = [&](const OnData& on_data) {
     on_data(0, as_view(stored));
     return setup_checksum(stored).has_value();
   };
-  if (!read_and_renew_parity(folder, kSetupFile, stored.size(), read_setup)) {
+  return read_and_renew_parity(folder, kSetupFile, stored.size(), read_setup);
+}
+
+void reread_scenario(const std::filesystem::path& folder, const Setup& setup, const std::stop_token& stop) {
+  if (!reread_setup(folder)) {
     throw std::runtime_error(describe_spoilt_copy("the run's setup"));
   }
   drop_from_cache(folder / kSetupFile);
@@ -60,7 +64,9 @@ SoundCopies check_copies(const CopyCheck& request, const std::filesystem::path& 
       // A copy that cannot be read is none to rely on.
     }
   };
-  check(kSetupFile, [&](const auto&) { return stored_setup_checksum(folder).has_value(); });
+  check(kSetupFile, [&](const auto&) {
+    return request.has_ended ? reread_setup(folder) : stored_setup_checksum(folder).has_value();
+  });
   for (const StoredFile& log : request.logs) {
     const auto is_at = [&](const FilePlace& place) {
       StreamHash checksum;

@@ -4,13 +4,13 @@
 
 #include <algorithm>
 
-#include "base/disk_reserve.h"
-#include "base/hash.h"
-#include "base/on_exit.h"
 #include "cluster/agent/hosted_run.h"
+#include "cluster/agent/rereading.h"
+#include "cluster/coordinator/driving/copy_repair.h"
 #include "cluster/coordinator/driving/copy_survey.h"
 #include "cluster/coordinator/driving/site.h"
 #include "cluster/protocol/election.h"
+#include "cluster/store/sent_store.h"
 #include "cluster/transport/mailbox.h"
 
 namespace simclock::cluster {
@@ -18,47 +18,42 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Runs that are going on need the disk more.
-constexpr Duration kRestAfterChunk = 2ms;
-
-struct Disturbed {};
-
-// Every host works it out for itself, and must come to the same answer.
-std::optional<HostId> host_for_one_more_copy(const StoredFile& file, const Hosts& holders, Hosts candidates,
-                                             const Ledger& ledger, const std::vector<Contact>& contacts) {
-  std::erase_if(candidates, [&](HostId host) { return holders.contains(host); });
-  if (holders.size() >= ledger.wanted_copies || candidates.empty()) {
-    return std::nullopt;
+// The other hosts reread theirs, so their word is taken.
+Holders claims_of(const Hosts& hosts, const Ledger& ledger, const std::vector<ContentId>& sent,
+                  const std::vector<Contact>& contacts) {
+  Holders holders;
+  for (const HostId host : hosts) {
+    const Facts& facts = contacts[host].facts;
+    for (const StoredFile& file : ledger.results()) {
+      if (facts.inventory.contains(file.name) && facts.inventory.at(file.name) >= file.length) {
+        holders[file.name].insert(host);
+      }
+    }
+    facts.setup_checksum != 0 ? void(holders[kSetupFile].insert(host)) : void();
+    for (const ContentId& id : sent) {
+      holders[sent_file_name(id)].insert(host);
+    }
   }
-  const auto rack_of = [&](HostId host) {
-    return host < ledger.charter.hosts.size() ? ledger.charter.hosts[host].rack() : "";
-  };
-  const auto machine_of = [&](HostId host) { return contacts[host].facts.capacity.machine; };
-  return std::ranges::max(candidates, {}, [&](HostId host) {
-    return std::tuple(!rack_of(host).empty() && std::ranges::count(holders, rack_of(host), rack_of) == 0,
-                      std::ranges::count(holders, machine_of(host), machine_of) == 0,
-                      hash64(as_view(file.name + host_name(host))));
-  });
+  return holders;
 }
 
-// Returns whether the store now has a sound copy.
-bool fetch_again(const StoredFile& file, const Hosts& sources, FileStore& store, RemoteFiles& remote,
-                 const std::function<void()>& on_progress, const std::stop_token& stop) {
-  const auto fetch_from = [&](HostId source) {
-    try {
-      return store.fetch(file, [&](uint64_t offset, const auto& on_chunk) {
-        const auto take = [&](ByteView chunk) {
-          on_progress();
-          on_chunk(chunk);
-        };
-        return remote.read(source, {file.name, offset, file.length - offset}, take, stop);
-      });
-    } catch (const NetworkError&) {
-      return false;
-    }
-  };
-  return has_room(RoomFor::kSpare, store.folder(), file.length + file.length / 8) &&
-         (std::ranges::any_of(sources, fetch_from) || store.mend(file));
+// Whether the copies on `others` are enough, and lie as far apart as they would with the one on `host`.
+bool do_without(HostId host, const Hosts& others, const Ledger& ledger, const std::vector<Contact>& contacts) {
+  std::set<uint64_t> disks;
+  std::set<uint64_t> machines;
+  std::set<std::string> racks;
+  for (const HostId other : others) {
+    disks.insert(contacts[other].facts.vote.disk);
+    machines.insert(contacts[other].facts.capacity.machine);
+    racks.insert(ledger.charter.hosts.at(other).rack());
+  }
+  disks.erase(contacts[host].facts.vote.disk);
+  racks.erase("");
+  const bool has_racks =
+      std::ranges::any_of(ledger.charter.hosts, [](const auto& each) { return !each.rack().empty(); });
+  return disks.size() >= ledger.wanted_copies &&
+         (machines.size() >= ledger.wanted_copies || machines.contains(contacts[host].facts.capacity.machine)) &&
+         (!has_racks || racks.size() >= ledger.wanted_copies || racks.contains(ledger.charter.hosts.at(host).rack()));
 }
 
 }  // namespace
@@ -73,16 +68,37 @@ void Mender::watch(const std::stop_token& stop) {
     } catch (const std::system_error&) {
       continue;  // Whoever needs the disk reports it.
     }
+    sound_sent_files_.clear();
     for (auto run = runs.begin(); run != runs.end() && !stop.stop_requested(); ++run) {
       try {
         mend_run(*run, stop);
-      } catch (const Disturbed&) {
+      } catch (const Agent::Disturbed&) {
         continue;
       } catch (const std::exception& error) {
         agent_.log(fmt::format("cannot reread the files of run {}: {}", *run, error.what()));
       }
     }
   }
+}
+
+SoundCopies Mender::reread(const fs::path& folder, const Ledger& ledger, const std::vector<ContentId>& sent,
+                           const std::function<void()>& on_progress) {
+  const auto stamp_of_sent = [&](const ContentId& id) { return stamp_of(folder / sent_file_name(id)); };
+  CopyCheck request{.logs = ledger.results(), .has_ended = true};
+  std::ranges::copy_if(sent, std::back_inserter(request.sent),
+                       [&](const ContentId& id) { return !sound_sent_files_.contains(stamp_of_sent(id)); });
+  SoundCopies sound = check_copies(request, folder, on_progress);
+  for (const std::string& name : sound.names) {
+    drop_from_cache(folder / name);
+  }
+  for (const ContentId& id : sent) {
+    if (sound.names.contains(sent_file_name(id)) || std::ranges::count(request.sent, id) == 0) {
+      sound.names.insert(sent_file_name(id));
+      sound_sent_files_.insert(stamp_of_sent(id));
+    }
+  }
+  sound_sent_files_.erase(std::nullopt);
+  return sound;
 }
 
 void Mender::mend_run(const std::string& run, const std::stop_token& stop) {
@@ -97,45 +113,55 @@ void Mender::mend_run(const std::string& run, const std::stop_token& stop) {
   const std::map<HostId, Vote> votes = votes_of(contacts);
   std::ranges::for_each(contacts, [](Contact& each) { each.channel.reset(); });
   const Ledger& ledger = site.ledger();
-  // A coordinator may call, and begin on the same file, while this thread waits for a host or the disk.
-  FileStore store(run_folder(agent_.data_folder(), run), kMendingSuffix);
-  Hosts candidates = ledger.members();
-  const auto is_lost = [&](HostId host) { return !votes.contains(host) || !votes.at(host).ledger().outcome; };
-  const bool is_any_lost = std::erase_if(candidates, is_lost) > 0;
-  // Where the warden can call a coordinator for that, the copies are better placed.
-  if (is_any_lost && !is_of_other_build(store.folder()) && !lacking_quorum(ledger, votes)) {
-    candidates.clear();
+  if (!ledger.outcome || !votes.contains(*seat.host) || votes.at(*seat.host).disk != seat.vote.disk) {
+    return;
   }
-  // A coordinator works on the same files.
+  const fs::path folder = run_folder(agent_.data_folder(), run);
   const auto on_progress = [&] {
-    sleep_for(kRestAfterChunk, stop);
-    if (stop.stop_requested() || agent_.has_coordinator(run)) {
-      throw Disturbed{};
+    if (stop.stop_requested()) {
+      throw Agent::Disturbed{};
     }
+    agent_.give_way(run, true);
   };
-  RemoteFiles remote(site.address_book(), 1);
-  for (const StoredFile& file : ledger.with_final_files({})) {
-    Hosts holders = answering;
-    std::erase_if(holders, [&](HostId host) { return !contacts[host].facts.inventory.contains(file.name); });
-    const fs::path path = path_inside(store.folder(), file.name);
-    store.remove(file.name + kMendingSuffix);  // A crash may have left it, and its parity.
-    if (!stamp_of(path) && host_for_one_more_copy(file, holders, candidates, ledger, contacts) != seat.host) {
-      continue;
+  const std::optional<Setup> setup = decode_setup(read_if_there(folder / kSetupFile));
+  const std::vector<ContentId> sent = setup ? sent_apart(setup->bundle) : std::vector<ContentId>{};
+  Hosts others = answering;
+  others.erase(*seat.host);
+  Holders holders = claims_of(others, ledger, sent, contacts);
+  for (const std::string& name : reread(folder, ledger, sent, on_progress).names) {
+    holders[name].insert(*seat.host);
+  }
+
+  CopyRepair repair(ledger, site.address_book(), contacts, answering);
+  repair.make_unhurried(stop);
+  const bool is_any_lost = repair.candidates() != ledger.members();
+  // Where the warden can call a coordinator for that, the copies are better placed.
+  if (is_any_lost && !is_of_other_build(folder) && !lacking_quorum(ledger, votes)) {
+    repair.place_no_copies();
+  }
+  for (const auto& [name, hosts] : repair.repair(sent, holders)) {
+    agent_.log(fmt::format("{} of run {} is made again on {}", name, run, host_names(hosts)));
+  }
+  for (const StoredFile& file : ledger.results()) {
+    if (holders[file.name].size() < std::min<size_t>(ledger.wanted_copies, ledger.members().size())) {
+      agent_.log(fmt::format("cannot make {} of run {} again", file.name, run));
     }
-    on_progress();
-    const OnExit tidy([&] {
-      std::error_code ignored;
-      fs::remove(path.string() + kMendingSuffix, ignored);
-      drop_from_cache(path);
+  }
+
+  // A host relies only on those of a lower rank, so no two rely on each other.
+  for (const StoredFile& file : is_any_lost ? std::vector<StoredFile>{} : ledger.with_final_files({})) {
+    Hosts lower = holders[file.name];
+    const bool is_here = lower.contains(*seat.host);
+    std::erase_if(lower, [&](HostId host) {
+      return !repair.candidates().contains(host) || rank_for_copy(file, host) >= rank_for_copy(file, *seat.host);
     });
-    drop_from_cache(path);
-    if (store.holds_final_file(file, on_progress)) {
-      continue;
+    if (is_here && do_without(*seat.host, lower, ledger, contacts) &&
+        do_without(*seat.host, repair.prove(file, lower), ledger, contacts) &&
+        agent_.seat_in(run).vote.promised == seat.vote.promised) {
+      on_progress();
+      FileStore(folder).remove(file.name);
+      agent_.log(fmt::format("removed a spare copy of {} of run {}", file.name, run));
     }
-    holders.erase(*seat.host);
-    const bool is_made = fetch_again(file, holders, store, remote, on_progress, stop);
-    is_made ? store.sync({file.name}) : void();
-    agent_.log(fmt::format("{} {} of run {} again", is_made ? "made" : "cannot make", file.name, run));
   }
 }
 

@@ -3,11 +3,12 @@
 #include <thread>
 
 #include "cluster/agent/agent.h"
+#include "cluster/store/disk.h"
 
 namespace simclock::cluster {
 
-// Rereads this host's copies of the guests' files of ended runs, and fetches those that are damaged or too few. They
-// never change and the ledger has their checksums, so this needs no coordinator, and serves runs of any build.
+// Rereads this host's copies of what ended runs have left, and has those made again that are damaged or too few. It
+// removes a copy of guests' files once enough other hosts have proved theirs. It serves runs of any build.
 class Mender {
  public:
   // An agent that is restarted every day must still get to it.
@@ -19,8 +20,11 @@ class Mender {
  private:
   void watch(const std::stop_token& stop);
   void mend_run(const std::string& run, const std::stop_token& stop);
+  SoundCopies reread(const std::filesystem::path& folder, const Ledger& ledger, const std::vector<ContentId>& sent,
+                     const std::function<void()>& on_progress);
 
   Agent& agent_;
+  std::set<std::optional<FileStamp>> sound_sent_files_;  // In this round. All the runs of a study share theirs.
   std::jthread thread_;
 };
 

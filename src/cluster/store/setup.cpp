@@ -4,10 +4,12 @@
 #include <limits>
 
 #include "base/compression.h"
+#include "base/file_descriptor.h"
 #include "base/file_names.h"
 #include "base/hash.h"
 #include "base/serialize.h"
 #include "cluster/store/disk.h"
+#include "cluster/store/parity.h"
 #include "cluster/store/sealed.h"
 
 namespace simclock::cluster {
@@ -64,6 +66,13 @@ std::optional<uint64_t> setup_checksum(std::string_view file) {
 
 std::optional<uint64_t> stored_setup_checksum(const std::filesystem::path& run_folder) {
   return setup_checksum(read_stored_setup(run_folder));
+}
+
+void store_setup(const std::filesystem::path& run_folder, const std::string& file) {
+  write_file_durably(run_folder / kSetupFile, as_view(file));
+  ParityWriter parity(run_folder, parity_name(kSetupFile));
+  parity.add(as_view(file));
+  parity.flush();
 }
 
 StrongIds stored_strong_ids(const std::filesystem::path& run_folder) try {

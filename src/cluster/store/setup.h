@@ -71,6 +71,8 @@ std::optional<Setup> decode_setup(std::string_view file);
 std::optional<uint64_t> setup_checksum(std::string_view file);
 // Of the one in a host's folder for a run. A block that cannot be read is damage too.
 std::optional<uint64_t> stored_setup_checksum(const std::filesystem::path& run_folder);
+// With its parity.
+void store_setup(const std::filesystem::path& run_folder, const std::string& file);
 // Of that one's large files. None if it is absent or cannot be read.
 StrongIds stored_strong_ids(const std::filesystem::path& run_folder);
 

@@ -65,6 +65,20 @@ struct SoundCopies {
   SIMCLOCK_FIELDS(names)
 };
 
+// Has the agent make its copies of these files of an ended run sound, and sync them. Answered with SoundCopies.
+struct MendCall {
+  struct File {
+    StoredFile file;  // The setup and the scenario's large files have no checksum here.
+    std::vector<HostId> sources;
+    SIMCLOCK_FIELDS(file, sources)
+  };
+
+  std::vector<File> files;
+  std::vector<HostAddress> addresses;  // Of every host.
+  bool is_unhurried = false;
+  SIMCLOCK_FIELDS(files, addresses, is_unhurried)
+};
+
 // Answered with FolderAnswer.
 struct FolderCall {
   bool discards = false;  // The user has asked for the run's whole folder to be removed.
@@ -108,7 +122,7 @@ struct Greeting {
   uint32_t wire_version = kWireVersion;
   std::string run;
   std::variant<Inquiry, PeerCall, FileCall, BookingCall, CopyCheck, CaretakerCall, HostRequest, Ballot, FolderCall,
-               SpeedCall>
+               SpeedCall, MendCall>
       purpose;
   Duration patience = 5s;  // The caller gives up on an agent that sends nothing for this long.
   bool asks_who = false;   // The first answer is then JoinedAs.

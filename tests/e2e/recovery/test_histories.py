@@ -237,7 +237,12 @@ def test_a_copy_of_an_earlier_epochs_log_is_made_again(simclock, damage):
 
 def test_collect_claims_no_copy_that_is_gone(simclock):
     run = simclock.run(BUSY, hosts=3, duration="1s")
-    next(run.dir.glob("agents/*/runs/*/records/*.log")).unlink()
+    log = next(run.dir.glob("agents/*/runs/*/records/*.log"))
+    log.unlink()
+    # No host can take a new copy.
+    for folder in run.dir.glob("agents/*/runs/*/records"):
+        if not (folder / log.name).exists():
+            (folder / log.name / "in-the-way").mkdir(parents=True)
     simclock("collect", run.dir)
     assert run.summary["copies"] == 1 and any("still has a copy" in warning for warning in run.warnings)
 

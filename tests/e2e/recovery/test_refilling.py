@@ -215,6 +215,7 @@ def test_a_collect_that_cannot_count_the_copies_does_not_bring_back_the_second(s
     run = rig.start(talkers(1)).wait()
     for log in folder_of(rig, 1, run).glob("records/*-host*.log"):
         log.unlink()
+    rig.fill_disk(1)
     assert rig.collect(run.dir).wait().summary["copies"] == 1
     rig.kill_agent(1)
     assert rig.collect(run.dir).wait().summary["copies"] == 1

@@ -215,10 +215,16 @@ def test_collect_counts_no_copy_that_has_rotted(simclock, pattern):
     simclock("collect", run.dir)
     assert run.summary["copies"] == 2
     [file] = run.dir.glob(f"agents/host1/runs/*/{pattern}")
-    damaged = bytearray(file.read_bytes())
+    damaged = bytearray(sound := file.read_bytes())
     damaged[100] ^= 1
     file.unlink()  # Local agents may share it.
     file.write_bytes(damaged)
+    assert "has been made again on host1" in simclock("collect", run.dir).stderr
+    assert run.summary["copies"] == 2 and file.read_bytes() == sound
+    file.unlink()
+    file.write_bytes(damaged)
+    # A host without a ledger takes no new copy.
+    file.parents[pattern.count("/")].joinpath("vote").unlink()
     assert "warning: only host0 still has" in simclock("collect", run.dir).stderr
     assert run.summary["copies"] == 1 and any("only host0 still has" in warning for warning in run.warnings)
 

@@ -369,10 +369,11 @@ def test_collect_counts_the_copies_of_files_and_mends_the_folder_from_them(simcl
     cluster = start_cluster(simclock, tmp_path, 2)
     run = simclock.run(random_writers(MIB), cluster=cluster)
     shutil.rmtree(run.files("db0"))
-    for file in live_glob(tmp_path, "data0/runs/*/files/*/pack-*"):
+    packs = {file: file.read_bytes() for file in live_glob(tmp_path, "data0/runs/*/files/*/pack-*")}
+    for file in packs:
         spoil(file)
-    assert "only host1 still has a copy of files/" in simclock("collect", run.dir).stderr
-    assert run.summary["copies"] == 1
+    assert "has been made again on host0" in simclock("collect", run.dir).stderr
+    assert run.summary["copies"] == 2 and {file: file.read_bytes() for file in packs} == packs
     assert (run.files("db0") / "data").read_bytes() == random_data("db0", MIB)
 
 

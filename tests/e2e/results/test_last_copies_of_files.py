@@ -222,12 +222,15 @@ def test_a_last_copy_that_has_lost_its_end_or_has_grown_is_mended(simclock, make
         assert {file.name: file.read_bytes() for file in final_files(rig, host)} == whole
 
 
-def test_a_copy_with_bytes_past_its_end_does_not_count_and_is_made_again(simclock, make_rig):
+@pytest.mark.parametrize("verb", ["collect", "resume"])
+def test_a_copy_with_bytes_past_its_end_does_not_count_and_is_made_again(simclock, make_rig, verb):
     rig = make_rig(2)
     run = rig.start(SCENARIO, host_timeout="60s").wait()
     cut_ends(final_files(rig, 1), -4096)
-    assert "only host0 still has a copy" in rig.collect(run.dir).wait().said
-    rig.resume(simclock.fresh_path("again"), run=run.summary["run"]).wait()
+    if verb == "collect":
+        assert "has been made again on host1" in rig.collect(run.dir).wait().said
+    else:
+        rig.resume(simclock.fresh_path("again"), run=run.summary["run"]).wait()
     shutil.rmtree(final_files(rig, 0)[0].parent)
     assert fetched(rig, run) == DATA
 

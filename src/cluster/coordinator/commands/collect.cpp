@@ -229,6 +229,24 @@ std::optional<AddressBook> hosts_with_new_members(const Site& surveyed) {
   return site.address_book();
 }
 
+// By a `resume` in another folder. A user who has not heard of them cannot mean to do without them.
+std::vector<HostAddress> hosts_brought_elsewhere(const Site& site, const Setup& setup,
+                                                 const ResultsFolder& folder) try {
+  const AddressBook& called = site.address_book();
+  const Charter& charter = site.ledger().charter;
+  std::vector<HostAddress> brought;
+  for (const auto& [host, disk] : called.is_local ? Electorate{} : undrained_hosts(charter)) {
+    const HostAddress& address = charter.hosts[host].address;
+    if (host >= setup.hosts && (host >= called.addresses.size() || called.addresses[host].host.empty()) &&
+        std::ranges::count(folder.hosts(), address.text(), &HostEntry::address) == 0) {
+      brought.push_back(address);
+    }
+  }
+  return brought;
+} catch (const InputError&) {
+  return {};  // A damaged hosts.json is written anew.
+}
+
 // What only a coordinator measures stays as it wrote it, or else at 0.
 void complete_usage(const ResultsFolder& folder, const Ledger& ledger, const scenario::Scenario& scenario,
                     uint64_t hosts) {
@@ -273,8 +291,12 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
   // A user who names a file may mean to do without the hosts that it leaves out.
   std::vector<Contact> contacts =
       site.survey_run(invocation.cluster_file.empty() ? Site::Reach::kMembers : Site::Reach::kAddedHosts);
-  const bool is_last_ledger_lost = lack_last_ledger(site.address_book(), contacts);
   const Setup setup = fetch_known_setup(folder, invocation, site, contacts, summary);
+  if (add_addresses(site.address_book().addresses, hosts_brought_elsewhere(site, setup, folder))) {
+    std::erase(site.address_book().addresses, HostAddress{});
+    contacts = site.survey_run(Site::Reach::kAddedHosts);
+  }
+  const bool is_last_ledger_lost = lack_last_ledger(site.address_book(), contacts);
   // A file that lacks some hosts is a worse place to start calling than the one that the folder names.
   const auto is_listed = [&](const auto& each) { return !site.address_book().address_of(each.first).host.empty(); };
   if (summary.cluster_file.empty() || site.ledger().outcome ||
@@ -365,8 +387,11 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
     }
     add_finding(summary, fmt::format("the events and metrics could not be taken: {}", error.what()));
   }
-  const auto survey = survey_copies(ledger, setup, site.address_book(), contacts);
+  const auto survey = survey_copies(ledger, setup, site.address_book(), contacts, !summary.discarded);
   describe_copies(summary, ledger, survey ? std::optional(survey->count) : std::nullopt);
+  if (survey && survey->repairs) {
+    add_finding(summary, *survey->repairs);
+  }
   if (survey && survey->shortage) {
     add_finding(summary, *survey->shortage);
   }

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/parallel.h"
+#include "cluster/coordinator/driving/copy_repair.h"
 #include "cluster/coordinator/driving/site.h"
 #include "cluster/protocol/lineage.h"
 #include "cluster/transport/wire.h"
@@ -38,6 +39,40 @@ std::string describe_shortage(const std::string& file, const Hosts& holders, con
              : fmt::format("{}, unless there is one on {}, which could not be asked", found, host_names(unknown));
 }
 
+// Adds the new copies to `answers`.
+std::optional<std::string> repair_copies(const Ledger& ledger, const Setup& setup, const AddressBook& address_book,
+                                         const std::vector<Contact>& contacts, std::map<HostId, SoundCopies>& answers) {
+  Hosts answering;
+  Holders holders;
+  for (const auto& [host, sound] : answers) {
+    answering.insert(host);
+    std::ranges::for_each(sound.names, [&, host = host](const std::string& name) { holders[name].insert(host); });
+  }
+  CopyRepair repair(ledger, address_book, contacts, answering);
+  // A silent host's copies may be sound. If it stays away, the other hosts replace them by themselves.
+  if (!std::ranges::includes(answering, ledger.members())) {
+    repair.place_no_copies();
+  }
+  const Holders made = repair.repair(sent_apart(setup.bundle), holders);
+  for (const auto& [name, hosts] : made) {
+    const auto volume =
+        std::ranges::find(ledger.shelf.volumes, name, [](const Volume& each) { return each.file.name; });
+    for (const HostId host : hosts) {
+      answers[host].names.insert(name);
+      for (const StoredFile& log :
+           volume == ledger.shelf.volumes.end() ? std::vector<StoredFile>{} : ledger.logs_in(*volume)) {
+        answers[host].names.insert(log.name);
+      }
+    }
+  }
+  if (made.empty()) {
+    return std::nullopt;
+  }
+  return fmt::format("a copy of {} was lost or damaged, and has been made again on {}{}", made.begin()->first,
+                     host_names(made.begin()->second),
+                     made.size() > 1 ? fmt::format("; the same goes for {} more", made.size() - 1) : "");
+}
+
 }  // namespace
 
 Hosts answering_hosts(const std::vector<Contact>& contacts) {
@@ -51,7 +86,7 @@ Hosts answering_hosts(const std::vector<Contact>& contacts) {
 }
 
 std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup, const AddressBook& address_book,
-                                        const std::vector<Contact>& contacts) {
+                                        const std::vector<Contact>& contacts, bool repairs) {
   const Hosts members = ledger.members();
   const Hosts hosts = answering_hosts(contacts);
   // A run that goes on replaces a silent host's copies itself, and keeps up its own parity.
@@ -65,13 +100,16 @@ std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup
   CopyCheck request{ledger.with_final_files(ledger.logs_on_hosts()), sent_apart(setup.bundle),
                     ledger.outcome.has_value()};
   std::ranges::transform(ledger.shelf.volumes, std::back_inserter(request.volumes), &Volume::file);
-  const std::map<HostId, SoundCopies> answers = ask(address_book, {hosts.begin(), hosts.end()}, request);
+  std::map<HostId, SoundCopies> answers = ask(address_book, {hosts.begin(), hosts.end()}, request);
   Hosts unknown = members;
   std::erase_if(unknown, [&](HostId host) { return answers.contains(host); });
   if (goes_on && !unknown.empty()) {
     return std::nullopt;
   }
   CopySurvey survey;
+  if (repairs && ledger.outcome) {
+    survey.repairs = repair_copies(ledger, setup, address_book, contacts, answers);
+  }
   const auto count = [&](const std::string& name, const std::string& shown_as) {
     Hosts holders;
     for (const auto& [host, sound] : answers) {

@@ -15,12 +15,13 @@ Hosts answering_hosts(const std::vector<Contact>& contacts);
 struct CopySurvey {
   CopyCount count;
   std::optional<std::string> shortage;  // Names a file of which fewer than two have a sound copy.
+  std::optional<std::string> repairs;   // Tells of the copies that were made again.
 };
 
 // Has the hosts read all that the ledger's results rest on. A copy on a silent member does not count. Nothing is
-// known if a member is silent while the run goes on.
+// known if a member is silent while the run goes on. With `repairs`, an ended run first gets back what copies it can.
 std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup, const AddressBook& address_book,
-                                        const std::vector<Contact>& contacts);
+                                        const std::vector<Contact>& contacts, bool repairs = false);
 
 // Has each host that lacks it keep the proof that the ledger is saved, so that the claim outlasts the host that gave
 // it, and so that no host takes it back when it goes on alone.
