@@ -291,14 +291,20 @@ void discard(const DiscardOptions& options) {
     }
     fmt::print("Run {} in {} would lose {}.\n", summary.run, results.string(),
                records::harmless(describe_loss(results, summary)));
+    for (const std::string& run : cluster::earlier_ids_of(summary)) {
+      fmt::print("Run {}, which it went on from, goes with it unless that has more, or has another folder.\n",
+                 records::harmless(run));
+    }
   }
   if (!options.yes && !is_confirmed()) {
     throw std::runtime_error("nothing was discarded; --yes answers the question in advance");
   }
+  const auto tell = [](const std::string& news) { fmt::print("{}\n", records::harmless(news)); };
   bool is_all_gone = in_doubt.empty();
   for (const auto& [results, summary] : runs) {
     try {
-      if (const std::string silent = cluster::discard_run(results, summary, options.cluster_file); !silent.empty()) {
+      if (const std::string silent = cluster::discard_run(results, summary, options.cluster_file, tell);
+          !silent.empty()) {
         fmt::print(stderr, "simclock: {}\n",
                    records::harmless(fmt::format("{} leaves out these hosts, which may still have some of run {}:{}",
                                                  options.cluster_file.string(), summary.run, silent)));

@@ -90,7 +90,7 @@ void deliver_state(cluster::Summary summary, const fs::path& results) {
     folder.lock_again();
     const std::string wanted = std::exchange(summary.state_folder, {});
     // A summary that came from someone else may name any folder of the user's.
-    if (summary.state_asked_in != cluster::identify_folder(folder.path())) {
+    if (summary.begun_in != cluster::identify_folder(folder.path())) {
       folder.write(summary);
       throw std::runtime_error(records::harmless(
           fmt::format("the state is only in {0}, since that is a copy of the folder whose --save named {1}; "

@@ -79,7 +79,7 @@ void set_aside_for_room(const fs::path& results) {
   set_aside(results);
 }
 
-void set_aside(const fs::path& results) {
+fs::path move_aside(const fs::path& results) {
   fs::path aside;
   for (size_t number = 1; aside.empty() || fs::exists(fs::symlink_status(aside)); ++number) {
     aside = cluster::aside_of(results, number);
@@ -88,6 +88,11 @@ void set_aside(const fs::path& results) {
     anchored::rename(cluster_file_of(results), cluster_file_of(aside));
   }
   anchored::rename(results, aside);
+  return aside;
+}
+
+void set_aside(const fs::path& results) {
+  const fs::path aside = move_aside(results);
   fmt::print(stderr, "simclock: {} cannot be resumed, so it begins again. What it held is in {}\n", results.string(),
              aside.string());
 }

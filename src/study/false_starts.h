@@ -12,6 +12,8 @@ enum class RunKind : uint8_t { kPlain, kFromAState, kWarmUp };
 // Nothing of a warm-up is set aside, nor of a run from a state that is known to have shown and saved nothing.
 void clear_false_start(const std::filesystem::path& results, RunKind kind);
 
+// Returns the folder's new name, by which `discard` still knows it.
+std::filesystem::path move_aside(const std::filesystem::path& results);
 // Frees a run's folder for a new start, and keeps what it held.
 void set_aside(const std::filesystem::path& results);
 // The same, but its hosts remove its checkpoint at once.

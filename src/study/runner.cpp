@@ -198,7 +198,11 @@ class StudyRunner {
   }
 
   static void remove_warm_up(const fs::path& results) {
-    cluster::release_warm_up(results);
+    if (!cluster::release_warm_up(results)) {
+      fmt::print(stderr, "simclock: a host that is away may still have a warm-up, so {} is kept for `discard`\n",
+                 move_aside(results).string());
+      return;
+    }
     records::remove_tree(results);
     anchored::remove(cluster_file_of(results));
   }
@@ -241,7 +245,7 @@ class StudyRunner {
     return command;
   }
 
-  // If it has gone, only a new run with relative paths misses it, and names them.
+  // If it has gone, the flags have whole paths.
   [[nodiscard]] std::string working_folder() const {
     std::error_code gone;
     return fs::is_directory(study_.working_folder, gone) ? study_.working_folder : "/";

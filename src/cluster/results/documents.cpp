@@ -62,6 +62,16 @@ bool has_passed(const Summary& summary) {
          std::ranges::all_of(summary.checks, [](const auto& check) { return check.second.has_passed(); });
 }
 
+std::vector<std::string> earlier_ids_of(const Summary& summary) {
+  std::vector<std::string> ids;
+  for (const std::string& warning : summary.warnings) {
+    if (warning.starts_with(kGoesOnFrom)) {
+      ids.push_back(warning.substr(std::string_view(kGoesOnFrom).size()));
+    }
+  }
+  return ids;
+}
+
 std::string verdict_of(const Summary& summary) {
   using verdict::Outcome;
   Outcome gravest = summary.status == "completed" ? Outcome::kPassed : Outcome::kFailed;
@@ -112,7 +122,7 @@ SIMCLOCK_JSON_KEYS(Summary, run, status, reason, digest, virtual_seconds, wall_s
                    machines_with_copies, recoveries, warnings, rechecked, metrics, events, corrupted, missed_events,
                    events_after_end, ended, duration_ns, checkpoint_ns, epoch, build, cluster_file, detached,
                    coordinator, verdict, checks, holds_state, state_folder, cluster_file_is_hint, cause, study_mark,
-                   discarded, state_asked_in, lost_until_ns)
+                   discarded, begun_in, lost_until_ns)
 SIMCLOCK_JSON_KEYS(HostEntry, name, address, data_dir, guests, workers, state, pid, rack, added)
 SIMCLOCK_JSON_KEYS(WallTimeUse, by_cause, by_guest)
 SIMCLOCK_JSON_KEYS(HostTime, workers, busy, cores)
@@ -165,7 +175,10 @@ std::string to_json_text(const Document& document, int indent) {
     }
     if (document.state_folder.empty()) {
       json.erase("state_folder");
-      json.erase("state_asked_in");
+    }
+    if (document.begun_in == 0 ||
+        (document.ended && document.state_folder.empty() && earlier_ids_of(document).empty())) {
+      json.erase("begun_in");
     }
     if (document.study_mark.empty()) {
       json.erase("study_mark");
@@ -207,8 +220,10 @@ std::string to_json_text(const Document& document, int indent) {
 template <class Document>
 Document from_json_text(const std::string& text, const std::string& file) {
   try {
-    auto document = nlohmann::json::parse(text).get<Document>();
+    const auto json = nlohmann::json::parse(text);
+    auto document = json.template get<Document>();
     if constexpr (std::is_same_v<Document, Summary>) {
+      document.begun_in = json.value("state_asked_in", document.begun_in);  // Its name up to 0.17.0.
       add_what_earlier_releases_left_out(document);
     }
     return document;

@@ -98,9 +98,9 @@ struct Summary {
   uint64_t events_after_end = 0;  // Those of them that were still to come.
   bool ended = false;             // The experiment reached its end, so there is nothing to resume.
   std::string state_folder;       // Where --save wants the state, until it is there. Else left out.
-  uint64_t state_asked_in = 0;    // With that: the results folder that --save was given with, by identify_folder.
-  bool holds_state = false;       // It has stopped where --until said, for other runs to go on from. Else left out.
-  bool discarded = false;         // The user has removed what it left on its hosts. Else left out.
+  uint64_t begun_in = 0;     // The results folder of `run`, by identify_folder. Left out once nothing depends on it.
+  bool holds_state = false;  // It has stopped where --until said, for other runs to go on from. Else left out.
+  bool discarded = false;    // The user has removed what it left on its hosts. Else left out.
   int64_t duration_ns = 0;
   int64_t checkpoint_ns = 0;
   uint32_t epoch = 0;
@@ -130,6 +130,10 @@ struct Summary {
 // The one test of success: the run has completed, and each of its checks has been made and has passed.
 bool has_passed(const Summary& summary);
 std::string verdict_of(const Summary& summary);
+
+// It begins the warning that names an id which the run had before `resume --as-new-run`.
+inline constexpr const char* kGoesOnFrom = "this run goes on from run ";
+std::vector<std::string> earlier_ids_of(const Summary& summary);
 
 // An entry of hosts.json.
 struct HostEntry {

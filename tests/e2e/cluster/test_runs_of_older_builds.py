@@ -1,12 +1,12 @@
 """Agents that have been upgraded, with an unfinished run on their disks."""
 
 import json
+import os
 import shutil
 
 import pytest
 
 from support.harness import PATIENCE, SIMCLOCK
-from support.open_bugs import on_the_way, open_bug
 from support.recovering import until
 from support.releases import OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0, OF_0_17_0, RELEASED
 from support.rig import DESKS
@@ -99,19 +99,35 @@ def test_agents_of_another_build_leave_a_detached_run_as_it_is(simclock, make_ri
     check_result(simclock, rig.command("attach", folder, folder))
 
 
-@open_bug("only a coordinator of the run's own build copies logs")
+def with_another_build(simclock, rig, *words):
+    """Restarts the agents with it too."""
+    other = another_build(simclock)
+    for host in rig.hosts:
+        rig.kill_agent(host)
+        rig.start_agent(host, program=other)
+    return simclock.spawn(list(words), rig._inside(DESKS[0]), program=other).wait(PATIENCE)
+
+
 def test_the_logs_of_an_ended_run_are_copied_again_after_an_upgrade(simclock, make_rig):
-    with on_the_way():
-        rig = make_rig(2)
-        run = rig.start({"duration": "1s", "guests": {"g": {"run": "date"}}}).wait()
-        other = another_build(simclock)
-        logs = list(rig.data(1).glob("runs/*/records/*-host*.log"))
-        assert logs
-        for host in rig.hosts:
-            rig.kill_agent(host)
-            rig.start_agent(host, program=other)
-    for log in logs:
-        log.unlink()
-    words = ["resume", simclock.fresh_path("new"), "--cluster", rig.file, "--run", run.summary["run"]]
-    simclock.spawn(words, rig._inside(DESKS[0]), program=other).wait(PATIENCE)
-    assert all(log.exists() for log in logs)
+    (simclock.folder / "data").write_bytes(os.urandom(1 << 20))
+    rig = make_rig(2)
+    run = rig.start({"duration": "1s", "guests": {"g": {"files": ["data"], "run": "sh -c 'date | tee left'"}}}).wait()
+    [folder] = rig.data(1).glob("runs/*/")
+    lost = {
+        file: file.read_bytes() for each in ("records/*", "sent/*", "files/*/*", "setup") for file in folder.glob(each)
+    }
+    for file in lost:
+        file.unlink()
+    shutil.rmtree(folder / "parity")
+    assert with_another_build(simclock, rig, "collect", run.dir) == 0
+    assert {file: file.read_bytes() for file in lost} == lost
+    assert run.summary["copies"] == 2 and "made again on host1" in str(run.warnings)
+    assert len([file for file in folder.glob("parity/**/*") if file.is_file()]) == len(lost)
+
+
+def test_a_detached_run_of_another_build_can_be_discarded(simclock, make_rig):
+    rig = make_rig(2)
+    with simclock.held_at(1):
+        folder = rig.start(TICKERS, detach=True, host_timeout="1h").wait().dir
+        assert with_another_build(simclock, rig, "discard", folder, "--yes") == 0
+    assert not any(list(rig.data(host).glob("runs/*")) for host in rig.hosts)

@@ -10,7 +10,6 @@ import pytest
 from support.harness import SIMCLOCK, Run, live_glob, wait_for
 from support.late_faults import EVENTS, scenario_with
 from support.local_cluster import start_cluster
-from support.open_bugs import on_the_way, open_bug
 from support.rig import DESKS, PORT
 
 WRITER = {"duration": "9s", "guests": {"db": {"run": "sh -c 'seq 9000 > data; echo done; sleep 3'"}}}
@@ -97,6 +96,20 @@ def test_a_study_leaves_no_warm_up_on_its_hosts(simclock, tmp_path):
     assert "share their" in study.said
     simclock("discard", study.dir, yes=True)
     assert live_glob(tmp_path, "data?/runs/*") == []
+
+
+def test_a_warm_up_on_a_host_that_was_away_is_discarded_with_the_study(simclock, make_rig):
+    rig = make_rig(3)
+    with simclock.held_at(1.5):
+        study = rig.start(
+            scenario_with(simclock, EVENTS["kill"]), vary="fault_seed=1..2", jobs=1, placement=None, host_timeout="1s"
+        )
+        wait_for(lambda: live_glob(study.dir, "fault_seed*/progress.jsonl"), "the warm-up to end")
+        rig.kill_agent(2)
+    study.wait()
+    rig.start_agent(2)
+    rig.command("discard", study.dir, study.dir, cluster=None, yes=True).wait()
+    assert not any(live_glob(rig.data(host), "runs/*") for host in rig.hosts)
 
 
 def test_a_moved_study_keeps_its_hosts_though_another_has_taken_its_place(simclock, tmp_path):
@@ -193,10 +206,45 @@ def test_a_run_in_doubt_no_longer_fails_its_study_once_it_is_discarded(simclock)
     simclock("discard", study, yes=True)
 
 
-@open_bug("`discard` removes the data of one run id")
 def test_the_run_that_a_new_one_went_on_from_goes_with_it(simclock, tmp_path):
-    with on_the_way():
-        run = interrupted(simclock, cluster=start_cluster(simclock, tmp_path, 2))
-        simclock("resume", run.dir, as_new_run=True)
-        simclock("discard", run.dir, yes=True)
+    run = interrupted(simclock, cluster=start_cluster(simclock, tmp_path, 2))
+    simclock("resume", run.dir, as_new_run=True)
+    simclock("discard", run.dir, yes=True)
     assert live_glob(tmp_path, "data?/runs/*") == []
+
+
+@pytest.mark.parametrize("until, reason", [(2, "later records"), (None, "has ended")])
+def test_the_run_that_a_new_one_went_on_from_stays_if_it_has_gone_further(simclock, tmp_path, until, reason):
+    run = interrupted(simclock, cluster=start_cluster(simclock, tmp_path, 2))
+    old, copy = run.summary["run"], shutil.copytree(run.dir, tmp_path / "copy")
+    simclock("resume", run.dir, as_new_run=True)
+    if until:
+        with simclock.held_at(until):
+            resumed = Run(simclock, copy, ["resume", copy])
+            wait_for(lambda: any(line["saved_until_ns"] == until * 1e9 for line in resumed.progress), "the gate")
+            resumed.process.send_signal(signal.SIGINT)
+            resumed.process.wait()
+    else:
+        simclock("resume", copy)
+    assert reason in simclock("discard", run.dir, yes=True).stdout
+    assert [folder.name for folder in live_glob(tmp_path, "data?/runs/*")] == [old, old]
+    simclock("resume", copy)
+
+
+def test_a_new_run_that_was_tried_in_a_copy_leaves_the_original(simclock, tmp_path):
+    run = interrupted(simclock, cluster=start_cluster(simclock, tmp_path, 2))
+    copy = shutil.copytree(run.dir, tmp_path / "copy")
+    simclock("resume", copy, as_new_run=True)
+    assert "another folder" in simclock("discard", copy, yes=True).stdout.splitlines()[-2]
+    simclock("resume", run.dir)
+
+
+def test_a_second_discard_without_a_folder_calls_a_host_that_only_the_ledger_named(make_rig, simclock):
+    rig = make_rig(4)
+    run = run_that_drains(rig, simclock, 1)
+    none = simclock.fresh_path("none")
+    rig.kill_agent(3)
+    rig.command("discard", none, none, run=run.summary["run"], yes=True).wait(1)
+    rig.start_agent(3)
+    rig.command("discard", none, none, run=run.summary["run"], yes=True).wait()
+    assert not any(live_glob(rig.data(host), "runs/*") for host in rig.hosts)

@@ -117,7 +117,7 @@ Summary start_in(ResultsFolder& folder, const Invocation& invocation, const std:
   return coordinate(invocation, folder, site, SetupFile(std::move(setup), site.address_book()), plan_source, gatherer,
                     {.run = id,
                      .state_folder = invocation.state_folder,
-                     .state_asked_in = identify_folder(folder.path()),
+                     .begun_in = identify_folder(folder.path()),
                      .cluster_file = cluster_file.empty() ? "" : fs::absolute(cluster_file)},
                     {.contacts = std::move(contacts),
                      .seed = std::move(start.history),
@@ -316,25 +316,25 @@ void describe_folder(Summary& summary, const ResultsFolder& folder, bool has_fou
   add_warning(summary, fmt::format("the records could not be counted: {}", error.what()));
 }
 
-// Any other ended run gets its missing copies from a `resume` in a new folder, which would lack the freed records.
-// This one works in a folder aside, so that no failure of it is taken for the run's.
-Summary copy_again_from_archive(ResultsFolder& archive, const Invocation& invocation, const Summary& ended) {
+// As a `resume` in a new folder does, but that would lack an archive's freed records. This one works in a folder aside,
+// so that no failure of it is taken for the run's.
+Summary copy_again(ResultsFolder& results, const Invocation& invocation, const Summary& ended) {
   Invocation aside = invocation;
-  aside.results = archive.path() / ".copying";
+  aside.results = results.path() / ".copying";
   // `--detach` must not take this for a run to leave to the hosts.
   aside.observer.on_commit = aside.observer.on_repaired = [] {};
   records::remove_tree(aside.results);
   const OnExit tidy([&] { remove_scratch(aside.results); });
   ResultsFolder folder(aside.results);
   folder.lock();
-  folder.write(archive.hosts());
+  folder.write(results.hosts());
   Summary summary{.run = ended.run, .hosts = ended.hosts, .cluster_file = ended.cluster_file};
   folder.write(summary);
   if (const Summary last = resume_on_present_hosts(folder, aside, {.only_makes_copies = true}, summary); !last.ended) {
     throw CannotResume(last.reason);
   }
-  archive.write(folder.hosts());
-  return collect_in(archive, invocation, ended);
+  results.write(folder.hosts());
+  return collect_in(results, invocation, ended);
 }
 
 }  // namespace
@@ -371,6 +371,14 @@ Summary start_run(const Invocation& invocation, const std::string& id, const sce
   }
 }
 
+Summary make_missing_copies(const Invocation& invocation) {
+  ResultsFolder folder(invocation.results);
+  Summary summary = identify_run(folder, invocation, {});
+  summary.cluster_file = cluster_file_for(invocation, summary);
+  return summary.cluster_file.empty() ? collect_in(folder, invocation, summary)
+                                      : copy_again(folder, invocation, summary);
+}
+
 Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
   ResultsFolder folder(invocation.results);
   Summary summary = identify_run(folder, invocation, resumption.run);
@@ -379,7 +387,7 @@ Summary resume_run(const Invocation& invocation, const Resumption& resumption) {
   }
   // Without the flag it only looks at the folder, which needs no hosts.
   if (summary.ended && !summary.discarded && !invocation.cluster_file.empty() && has_archive_id(folder.path())) {
-    return copy_again_from_archive(folder, invocation, summary);
+    return copy_again(folder, invocation, summary);
   }
   if (summary.ended || summary.holds_state) {
     return summary;

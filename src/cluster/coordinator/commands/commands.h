@@ -56,6 +56,9 @@ struct Resumption {
 
 Summary resume_run(const Invocation& invocation, const Resumption& resumption);
 
+// Of a run that has ended, also on hosts that it had lost. Throws std::runtime_error if too few hosts answer.
+Summary make_missing_copies(const Invocation& invocation);
+
 // Throws std::runtime_error, once it has gathered all that it can, if records that were saved are lost, or the hosts
 // and the folder do not all have one history.
 Summary collect_run(const Invocation& invocation, const std::string& run);

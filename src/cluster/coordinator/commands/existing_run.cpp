@@ -148,7 +148,12 @@ std::string cluster_file_for(const Invocation& invocation, const Summary& summar
           before_it_was_set_aside(results).filename().concat(".cluster.yaml") &&
       fs::exists(beside, ignored) &&
       (fs::exists(results.parent_path() / "study.json", ignored) || !fs::exists(summary.cluster_file, ignored));
-  return is_own ? beside.string() : summary.cluster_file;
+  if (is_own) {
+    return beside;
+  }
+  // Its path may lead through the folder that `run` was given in, which may be gone.
+  const bool is_reached = summary.cluster_file.empty() || fs::exists(summary.cluster_file, ignored);
+  return is_reached ? summary.cluster_file : without_dots(summary.cluster_file).string();
 }
 
 void remember_file_of_reader(Summary& summary, const Invocation& invocation, const Site& site) {

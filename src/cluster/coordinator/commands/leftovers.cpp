@@ -9,6 +9,8 @@
 #include "cluster/coordinator/driving/copy_survey.h"
 #include "cluster/coordinator/gathering/file_fetcher.h"
 #include "cluster/coordinator/reporting/account.h"
+#include "cluster/protocol/lineage.h"
+#include "cluster/store/disk.h"
 #include "cluster/transport/wire.h"
 #include "records/store/folder_tree.h"
 
@@ -17,21 +19,33 @@ namespace {
 
 namespace fs = std::filesystem;
 
+std::optional<uint64_t> build_of_run(const Site& site, const std::vector<Contact>& contacts) try {
+  return site.fetch_setup(contacts).build;
+} catch (const RunNotFound&) {
+  return std::nullopt;
+}
+
 // A host that missed the run's end, and then its discarding, still has a ledger that leaves the run to the hosts.
-bool may_go_on_by_itself(const Ledger& ledger, const std::vector<Contact>& contacts) {
+// So has one that was upgraded, but it takes no part in a run of another build.
+bool may_go_on_by_itself(const Site& site, const std::vector<Contact>& contacts) {
+  const Ledger& ledger = site.ledger();
   if (!ledger.custody.is_with_hosts() || ledger.outcome) {
     return false;
   }
   const Hosts voters = hosts_of(ledger.electorates.back());
-  const size_t emptied = std::ranges::count_if(voters, [&](HostId host) {
-    return host < contacts.size() && contacts[host].channel && contacts[host].facts.inventory.empty();
+  const std::optional<uint64_t> build = build_of_run(site, contacts);
+  const size_t out_of_it = std::ranges::count_if(voters, [&](HostId host) {
+    return host < contacts.size() && contacts[host].channel &&
+           (contacts[host].facts.inventory.empty() || (build && build != contacts[host].facts.build));
   });
-  return 2 * emptied < voters.size();
+  return 2 * out_of_it < voters.size();
 }
 
+bool is_at_work(const Contact& contact) { return contact.facts.is_at_work; }
+bool has_some(const Contact& contact) { return !contact.facts.inventory.empty() || contact.facts.failure; }
+
 void require_at_rest(const Site& site, const std::vector<Contact>& contacts, const Summary& summary) {
-  const bool is_at_work = std::ranges::any_of(contacts, [](const Contact& each) { return each.facts.is_at_work; });
-  if (is_at_work || (!summary.ended && may_go_on_by_itself(site.ledger(), contacts))) {
+  if (std::ranges::any_of(contacts, is_at_work) || (!summary.ended && may_go_on_by_itself(site, contacts))) {
     throw InputError(fmt::format("run {} is going on; interrupt it first, with `simclock stop` if it is detached",
                                  site.address_book().run));
   }
@@ -67,6 +81,7 @@ void remember_silent_hosts(const ResultsFolder& folder, const Site& site, const 
     has_changed = true;
   }
   if (has_changed) {
+    fs::create_directories(folder.path());
     folder.write(entries);
   }
 }
@@ -78,6 +93,69 @@ bool is_given_up(const HostAddress& address, const Site& site, const std::vector
   const auto entry = std::ranges::find(entries, address.text(), &HostEntry::address);
   return !is_in_file(site, address) && entry != entries.end() &&
          (!entry->added || (is_later_try && (entry->state == "drained" || !is_runs_own_file)));
+}
+
+// Why the run that `later` went on from may have more than that has, if it may.
+std::optional<std::string> find_reason_to_keep(const Site& site, const std::vector<Contact>& contacts,
+                                               const Ledger& later, bool is_file_named) {
+  if (std::ranges::any_of(contacts, is_at_work) || may_go_on_by_itself(site, contacts)) {
+    return "it is going on";
+  }
+  const std::map<HostId, Vote> votes = testimonies_of(contacts);
+  for (HostId host = 0; host < contacts.size(); ++host) {
+    const HostAddress address = site.address_book().address_of(host);
+    if (!contacts[host].channel) {
+      if (!address.host.empty() && (!is_file_named || is_in_file(site, address))) {
+        return fmt::format("{} could not be asked", address.text());
+      }
+      continue;
+    }
+    const Vote& vote = votes.at(host);
+    if (vote.ledger().outcome) {
+      return "it has ended, and may have results of its own";
+    }
+    const Version commit = std::max(last_proven_commit(vote.ledger()).value_or(Version{}), vote.confirmed);
+    if (vote.accepted ? commit != Version{} && !descends_from(later, commit) : contacts[host].facts.has_lost_vote) {
+      return fmt::format("{} may have later records of it", address.text());
+    }
+  }
+  return std::nullopt;
+}
+
+// Returns what has become of it. Nothing if no host has any of it.
+std::optional<std::string> discard_earlier_run(const std::string& run, const Ledger& later, const fs::path& results,
+                                               const fs::path& file, bool is_file_named, bool was_begun_here) {
+  Site site(file, results, 0, run);
+  std::vector<Contact> contacts = site.survey_run(Site::Reach::kMembersAndDrained);
+  std::optional<std::string> reason = find_reason_to_keep(site, contacts, later, is_file_named);
+  if (!reason && std::ranges::none_of(contacts, has_some)) {
+    return std::nullopt;
+  }
+  // A new run may have been tried in a copy, while the original is still to be resumed.
+  if (!reason && !was_begun_here) {
+    reason = "another folder may be its own";
+  }
+  if (!reason) {
+    discard_on_hosts(site.address_book(), contacts);
+    const auto refusing =
+        std::ranges::find_if(contacts, [](const Contact& each) { return each.channel && !each.problem.empty(); });
+    if (refusing == contacts.end()) {
+      return fmt::format("Discarded run {}, which it went on from.", run);
+    }
+    reason = fmt::format("{} says: {}", refusing->address.text(), refusing->problem);
+  }
+  return fmt::format(
+      "Run {0}, which it went on from, stays on the hosts, since {1}. To remove it all the same, run `simclock discard "
+      "NEW --cluster {2} --run {0}` with a new folder's name.",
+      run, *reason, file.string());
+}
+
+// Without a results folder, the hosts that the next try must call are noted where that would be, unless it is taken.
+bool may_note_hosts_in(const fs::path& results) try {
+  return !fs::exists(fs::symlink_status(results)) ||
+         (list_folder(results).size() == (hosts_known_to(ResultsFolder(results)).empty() ? 0U : 1U));
+} catch (const std::system_error&) {
+  return false;
 }
 
 // `more` is added to the reason why a file cannot be had.
@@ -129,7 +207,8 @@ records::FileSupply fetch_from_hosts_of(const fs::path& results, const Summary& 
                            cause + (absent.empty() ? "" : ", unless one that could not be used:\n" + absent));
 }
 
-std::string discard_run(const fs::path& results, Summary summary, const fs::path& cluster_file) {
+std::string discard_run(const fs::path& results, Summary summary, const fs::path& cluster_file,
+                        const std::function<void(const std::string&)>& on_news) {
   ResultsFolder folder(results);
   const bool has_folder = folder.summary().has_value();
   if (has_folder) {
@@ -161,15 +240,21 @@ std::string discard_run(const fs::path& results, Summary summary, const fs::path
   Site site(file, results, 0, summary.run);
   std::vector<Contact> contacts = site.survey_run(Site::Reach::kMembersAndDrained);
   require_at_rest(site, contacts, summary);
-  const bool is_later_try = summary.discarded;
-  const auto has_some = [](const Contact& each) { return !each.facts.inventory.empty() || each.facts.failure; };
+  const bool is_later_try = has_folder ? summary.discarded : !hosts_known_to(folder).empty();
   if (std::ranges::any_of(contacts, has_some)) {
     note_it();
   } else if (!summary.discarded && answering_hosts(contacts).size() == contacts.size()) {
     throw InputError(fmt::format("no host in {} has anything of run {}", file, summary.run));
   }
-  if (has_folder) {
+  if (has_folder || may_note_hosts_in(results)) {
     remember_silent_hosts(folder, site, contacts);
+  }
+  // First, since the proof is in this run's ledger.
+  for (const std::string& run : earlier_ids_of(summary)) {
+    if (const auto news = discard_earlier_run(run, site.ledger(), results, file, !cluster_file.empty(),
+                                              summary.begun_in == identify_folder(folder.path()))) {
+      on_news(*news);
+    }
   }
   discard_on_hosts(site.address_book(), contacts);
   const std::vector<HostEntry> entries = hosts_known_to(folder);

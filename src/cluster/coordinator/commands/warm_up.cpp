@@ -413,15 +413,26 @@ void link_warm_up(const fs::path& state, const fs::path& folder) {
   copy.write(summary);
 }
 
-void release_warm_up(const fs::path& state) try {
-  if (const auto summary = ResultsFolder(state).summary(); summary && !summary->cluster_file.empty()) {
-    Site site(cluster_file_for({.results = state}, *summary), state, 0, summary->run);
-    std::vector<Contact> contacts = site.survey_run();
-    release_checkpoints(site.address_book(), contacts);
-    discard_on_hosts(site.address_book(), contacts);
+bool release_warm_up(const fs::path& state) try {
+  const ResultsFolder folder(state);
+  std::optional<Summary> summary = folder.summary();
+  if (!summary || summary->cluster_file.empty()) {
+    return true;
   }
+  Site site(cluster_file_for({.results = state}, *summary), state, 0, summary->run);
+  std::vector<Contact> contacts = site.survey_run();
+  release_checkpoints(site.address_book(), contacts);
+  discard_on_hosts(site.address_book(), contacts);
+  if (std::ranges::all_of(contacts,
+                          [](const Contact& each) { return each.problem.empty() || each.address.host.empty(); })) {
+    return true;
+  }
+  summary->discarded = true;
+  summary->holds_state = false;
+  folder.write(*summary);
+  return false;
 } catch (const std::runtime_error&) {
-  return;  // It only takes room.
+  return true;  // Nothing tells where it is.
 }
 
 }  // namespace simclock::cluster

@@ -25,6 +25,7 @@ std::optional<WarmStart> adopt_warm_up(const Invocation& invocation, const std::
 void link_warm_up(const std::filesystem::path& state, const std::filesystem::path& folder);
 
 // Removes it from a cluster's hosts, if it is on one. The runs that went on from it have their own names for its files.
-void release_warm_up(const std::filesystem::path& state);
+// Returns false if some host may still have it.
+bool release_warm_up(const std::filesystem::path& state);
 
 }  // namespace simclock::cluster

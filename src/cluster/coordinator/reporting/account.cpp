@@ -18,7 +18,6 @@ namespace simclock::cluster {
 namespace {
 
 constexpr size_t kMostListed = 5;
-constexpr const char* kGoesOnFrom = "this run goes on from run ";
 constexpr const char* kStays = "stays as it was first taken; this release would give";
 
 // What `collect` found of too few copies is untrue once a later command has counted them all.
