@@ -5,7 +5,9 @@
 #include <unistd.h>
 
 #include <deque>
+#include <sstream>
 
+#include "base/file_descriptor.h"
 #include "base/folders.h"
 #include "base/parallel.h"
 #include "cli/checkers.h"
@@ -14,6 +16,7 @@
 #include "cluster/agent/machine.h"
 #include "cluster/coordinator/reporting/checks.h"
 #include "cluster/results/results_folder.h"
+#include "cluster/store/disk.h"
 #include "study/lanes.h"
 #include "study/table.h"
 
@@ -118,7 +121,35 @@ void StudyCheckers::judge_again() const {
   for (const auto& [file, time] : changed_at_.value_or(ChangeTimes{})) {
     last_change = std::max(last_change, time);
   }
-  judge_all(last_change);
+  judge_all(std::max(last_change, last_removal()));
+}
+
+// A folder's own time would not do, since a checker's scratch file changes that too.
+StudyCheckers::Time StudyCheckers::last_removal() const {
+  Time last;
+  std::istringstream names(cluster::read_if_there(folder_ / study::kWatchedFile));
+  for (std::string name; std::getline(names, name, '\0');) {
+    struct stat status {};
+    fs::path path = home_ / name;
+    if (stat(path.c_str(), &status) == 0) {
+      continue;
+    }
+    while (path.has_relative_path() && stat((path = path.parent_path()).c_str(), &status) != 0) {
+    }
+    last = std::max(last, Time{status.st_ctim.tv_sec, status.st_ctim.tv_nsec});
+  }
+  return last;
+}
+
+void StudyCheckers::note_watched_files() const {
+  const std::string within = home_ / "";
+  std::string names;
+  for (const auto& [file, time] : look_at_files().value_or(ChangeTimes{})) {
+    names += file.substr(file.starts_with(within) ? within.size() : 0) + '\0';  // The scenario may move.
+  }
+  if (names != cluster::read_if_there(folder_ / study::kWatchedFile)) {
+    write_file_durably(folder_ / study::kWatchedFile, as_view(names));
+  }
 }
 
 void StudyCheckers::judge_again_if_changed() const {
@@ -157,7 +188,7 @@ void StudyCheckers::judge_all(Time last_change) const {
     }
   }
   if (runs.empty()) {
-    return;
+    return note_watched_files();
   }
   fmt::print(stderr, "Running the checks' commands again for {}\n", counted(runs.size(), "run"));
   const size_t at_once = most_at_once(study_, folder_);
@@ -174,6 +205,7 @@ void StudyCheckers::judge_all(Time last_change) const {
       std::stable_partition(runs.begin(), runs.end(), std::not_fn(has_failed_a_command)) - runs.begin();
   // All go first, so that a crash leaves no old verdict beside a new one.
   for_each_run([&](const fs::path& results) { take_verdicts_back(results, last_change); });
+  note_watched_files();
   study::write_tables(study_, study::tabulate(study_, folder_), folder_);
   const auto judge = [&](size_t first, size_t end, size_t threads) {
     in_parallel(end - first, threads, [&](size_t run, size_t) {

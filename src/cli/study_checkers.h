@@ -30,6 +30,9 @@ class StudyCheckers {
  private:
   // Nothing if there are too many.
   [[nodiscard]] std::optional<ChangeTimes> look_at_files() const;
+  // Of the files that were there when the verdicts were last taken back.
+  [[nodiscard]] Time last_removal() const;
+  void note_watched_files() const;
   // A verdict from after `last_change` was made by the checker as it is now, for all that we can see.
   void judge_all(Time last_change) const;
   void take_verdicts_back(const std::filesystem::path& results, Time last_change) const;

@@ -25,6 +25,7 @@
 #include "scenario/check_reader.h"
 #include "scenario/document/input_log.h"
 #include "scenario/units.h"
+#include "study/missing_copies.h"
 #include "study/runner.h"
 #include "study/table.h"
 #include "study/unsynced_runs.h"
@@ -203,6 +204,7 @@ void take_back(const Study& study, const std::vector<Point>& asked, const Earlie
     write_file_durably(folder / study::kInputsFile, as_view(earlier.inputs));
   }
   if (!earlier.study) {
+    anchored::remove(folder / study::kWatchedFile);
     anchored::remove(folder / study::kStudyFile);
   }
 }
@@ -274,7 +276,8 @@ void print_warnings_of_runs(const report::StudyTable& table, const fs::path& fol
 }
 
 void run_and_tabulate(const Study& study, const std::vector<Point>& points, const fs::path& folder,
-                      const fs::path& old_scenario_file, const std::function<int()>& interrupts) {
+                      const fs::path& old_scenario_file, const std::function<int()>& interrupts,
+                      const std::vector<Point>& done = {}) {
   const HeldFolder held(folder);
   const bool has_earlier_runs = study.has_begun_in(folder);
   const StudyCheckers checkers(study, folder, old_scenario_file, interrupts);
@@ -297,6 +300,8 @@ void run_and_tabulate(const Study& study, const std::vector<Point>& points, cons
   });
   study::run_points(study, points, folder, interrupts);
   judge([&] { checkers.judge_again_if_changed(); });
+  // Only now, since a summary's time tells which checker has judged it.
+  study::make_missing_copies(study, done, folder, interrupts);
   std::optional<std::string> doubt;
   if (study::Verdicts(study, study.points, folder).have_all_passed()) {
     doubt = has_earlier_runs ? find_doubt(study, points, folder) : std::nullopt;
@@ -506,6 +511,7 @@ void resume_study(const fs::path& folder, const std::function<int()>& interrupts
   }
   const fs::path old_scenario_file = found->scenario_file;
   found->follow_move(folder);
+  found->leave_lost_working_folder();
   const Study& study = *found;
   if (study.build != this_build()) {
     throw InputError("this is a different build of simclock from the one that began the study");
@@ -517,9 +523,11 @@ void resume_study(const fs::path& folder, const std::function<int()>& interrupts
   }
   study::recover_unsynced_runs(study, folder);
   name_working_folder(study);
-  std::vector<Point> points = study.points;
-  std::erase_if(points, [&](const Point& point) { return study::is_done(folder / study.name_of(point)); });
-  run_and_tabulate(study, points, folder, old_scenario_file, interrupts);
+  std::vector<Point> done;
+  std::vector<Point> points;
+  std::ranges::partition_copy(study.points, std::back_inserter(done), std::back_inserter(points),
+                              [&](const Point& point) { return study::is_done(folder / study.name_of(point)); });
+  run_and_tabulate(study, points, folder, old_scenario_file, interrupts, done);
 }
 
 void keep_out_of_studies(const fs::path& results) try {

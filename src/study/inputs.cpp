@@ -4,9 +4,11 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <bit>
 #include <nlohmann/json.hpp>
 
 #include "base/content_id.h"
+#include "base/crypto/file_speller.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/folder_lock.h"
@@ -19,13 +21,14 @@
 #include "cluster/coordinator/gathering/sighting_comparison.h"
 #include "cluster/coordinator/resuming/changed_files.h"
 #include "cluster/store/disk.h"
+#include "cluster/transport/key.h"
 #include "rootfs/import/image.h"
 #include "scenario/check_reader.h"
 #include "study/study.h"
 
 namespace simclock::study {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, files, places, of_hosts, traits, sightings, meanings, links, images)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Inputs, key, files, places, of_hosts, traits, sightings, meanings, links, images)
 
 namespace {
 
@@ -53,7 +56,7 @@ std::string unescaped(std::string_view text) {
 }
 
 Inputs with_keys(const Inputs& inputs, std::string (*convert)(std::string_view)) {
-  Inputs converted{.traits = inputs.traits};
+  Inputs converted{.key = inputs.key, .traits = inputs.traits};
   for (const auto part : kPartsWithPaths) {
     for (const auto& [key, hash] : inputs.*part) {
       (converted.*part)[convert(key)] = hash;
@@ -71,13 +74,19 @@ std::optional<std::string> find_difference(const Inputs::Hashes& some, const Inp
   return std::nullopt;
 }
 
-uint64_t hash_of_link(const fs::path& link) {
-  std::error_code is_no_link;
-  return hash64(as_view(fs::read_symlink(link, is_no_link).native()));
+uint64_t hash_of_text(std::string_view text, const KeyedSum::Key& secret, uint64_t mode = 0) {
+  KeyedSum sum(secret);
+  sum.add(as_view(text));
+  return hash64(sum.finish(), mode);
 }
 
-bool is_image(const rootfs::Origin& origin, uint64_t hash) try {
-  return hash64(as_view(rootfs::open_image(origin)->packed().file.filename().native())) == hash;
+uint64_t hash_of_link(const fs::path& link, const KeyedSum::Key& secret) {
+  std::error_code is_no_link;
+  return hash_of_text(fs::read_symlink(link, is_no_link).native(), secret);
+}
+
+bool is_image(const rootfs::Origin& origin, uint64_t hash, const KeyedSum::Key& secret) try {
+  return hash_of_text(rootfs::open_image(origin)->packed().file.filename().native(), secret) == hash;
 } catch (const InputError&) {
   return false;
 }
@@ -99,7 +108,7 @@ fs::path InputBook::path_of(const std::string& key) const {
 }
 
 // A folder counts by the names in it, and a file by its contents. Guests see the modes of both.
-uint64_t InputBook::hash_of(const fs::path& path) const {
+uint64_t InputBook::hash_of(const fs::path& path, const KeyedSum::Key& secret) const {
   std::error_code unreachable;
   const fs::file_status status = fs::status(path, unreachable);
   const auto mode = path == scenario_file_ ? 0 : static_cast<uint64_t>(status.permissions() & fs::perms::all);
@@ -110,37 +119,45 @@ uint64_t InputBook::hash_of(const fs::path& path) const {
         names.insert(entry.filename());
       }
     }
-    return hash64(as_view(fmt::format("{}", fmt::join(names, "/"))), mode);
+    return hash_of_text(fmt::format("{}", fmt::join(names, "/")), secret, mode);
   }
   if (!fs::is_regular_file(status)) {
     return 0;
   }
-  const ContentId id = content_id_of(FileDescriptor::open(path, O_RDONLY), fs::file_size(path));
-  return hash64(bytes_of(id), mode);
+  KeyedSum sum(secret);
+  FileSpeller speller(std::bind_front(&KeyedSum::add, &sum));
+  const uint64_t size = fs::file_size(path);
+  for_each_data(FileDescriptor::open(path, O_RDONLY), size, std::bind_front(&FileSpeller::add, &speller));
+  speller.finish(size);
+  return hash64(sum.finish(), mode);
 }
 
 Inputs InputBook::describe(const scenario::InputsRead& read, Inputs::Hashes of_hosts, Inputs::Hashes traits) const {
-  Inputs inputs{.of_hosts = std::move(of_hosts), .traits = std::move(traits)};
+  KeyedSum::Key secret = this->read().key;
+  if (secret == KeyedSum::Key{}) {
+    secret = std::bit_cast<KeyedSum::Key>(std::array{cluster::random_id(), cluster::random_id()});
+  }
+  Inputs inputs{.key = secret, .of_hosts = std::move(of_hosts), .traits = std::move(traits)};
   std::map<std::string, uint64_t> hashes;
   for (const fs::path& path : read.paths) {
     const std::string& text = path.native();
     const std::string key = key_of(path);
-    inputs.files[key] = hashes[text] = hash_of(path);
+    inputs.files[key] = hashes[text] = hash_of(path, secret);
     if (!key.empty() && key != text) {
       inputs.places[text] = hashes[text];
     }
   }
   for (const fs::path& link : read.links) {
-    inputs.links[key_of(link)] = hash_of_link(link);
+    inputs.links[key_of(link)] = hash_of_link(link, secret);
   }
   for (const auto& [origin, packed] : read.images) {
-    inputs.images[key_of(origin.first) + '\0' + origin.second] = hash64(as_view(packed));
+    inputs.images[key_of(origin.first) + '\0' + origin.second] = hash_of_text(packed, secret);
   }
   for (const auto& [key, path] : read.aliases) {
     if (const auto itself = hashes.find(path); itself != hashes.end()) {
       inputs.meanings[key + "\n."] = itself->second;
     } else if (std::error_code unreachable; fs::is_regular_file(path, unreachable)) {
-      inputs.meanings[key + "\n."] = hash_of(path);
+      inputs.meanings[key + "\n."] = hash_of(path, secret);
     }
     const std::string within = path / "";
     for (auto each = hashes.lower_bound(within); each != hashes.end() && each->first.starts_with(within); ++each) {
@@ -148,7 +165,7 @@ Inputs InputBook::describe(const scenario::InputsRead& read, Inputs::Hashes of_h
     }
   }
   for (const auto& [key, file] : read.meanings) {
-    inputs.meanings[key] = hash64(as_view(file));
+    inputs.meanings[key] = hash_of_text(file, secret);
   }
   return inputs;
 }
@@ -162,6 +179,7 @@ Inputs InputBook::read() const try {
   for (const char* part : {"places", "links", "images"}) {  // Earlier releases lack some.
     json.emplace(part, nlohmann::json::object());
   }
+  json.emplace("key", KeyedSum::Key{});
   return with_keys(json.get<Inputs>(), unescaped);
 } catch (const std::invalid_argument&) {
   throw InputError(fmt::format("{} is damaged: a path in it has a stray '%'", (folder_ / kInputsFile).string()));
@@ -215,6 +233,7 @@ std::optional<fs::path> InputBook::enter(const Inputs& inputs) const {
   if (auto file = find_disagreement(known, inputs)) {
     return file;
   }
+  known.key = known.key == KeyedSum::Key{} ? inputs.key : known.key;
   for (const auto part : kPartsWithPaths) {
     for (const auto& entry : inputs.*part) {
       has_grown |= (known.*part).insert(entry).second;
@@ -283,18 +302,22 @@ std::optional<fs::path> InputBook::find_changed_on_hosts(const Study& study) con
 
 std::optional<fs::path> InputBook::find_changed(bool is_host) const {
   const Inputs known = read();
+  // A path may have led through the command's folder, which need not be there any more.
+  const auto place_of = [this](const std::string& key) {
+    return key.empty() ? scenario_file_ : without_dots(path_of(key));
+  };
   for (const auto& [key, hash] : known.files) {
-    if (hash_of(path_of(key)) != hash) {
+    if (hash_of(hash == 0 ? path_of(key) : place_of(key), known.key) != hash) {
       return without_dots(path_of(key));
     }
   }
   for (const auto& [key, hash] : known.links) {
-    if (hash_of_link(path_of(key)) != hash) {
+    if (hash_of_link(place_of(key), known.key) != hash) {
       return path_of(key).lexically_normal();
     }
   }
   for (const auto& [key, hash] : known.images) {
-    if (!is_image({path_of(key), key.substr(key.find('\0') + 1)}, hash)) {
+    if (!is_image({place_of(key), key.substr(key.find('\0') + 1)}, hash, known.key)) {
       return without_dots(path_of(key));
     }
   }

@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 
+#include "base/crypto/keyed_sum.h"
 #include "scenario/document/input_log.h"
 
 namespace simclock::study {
@@ -23,6 +24,9 @@ struct Study;
 struct Inputs {
   using Hashes = std::map<std::string, uint64_t>;
 
+  // Drawn for each study, so that no input can have been crafted to share a hash with another. It is that of `files`,
+  // `places`, `meanings`, `links` and `images`. All zeros if there are none yet.
+  KeyedSum::Key key{};
   // By path; relative to the scenario's folder where the scenario gives it so, since the two may be moved together.
   // The scenario itself has an empty one.
   Hashes files;
@@ -77,7 +81,7 @@ class InputBook {
   [[nodiscard]] Inputs read() const;
   [[nodiscard]] std::string key_of(const std::filesystem::path& path) const;
   [[nodiscard]] std::filesystem::path path_of(const std::string& key) const;
-  [[nodiscard]] uint64_t hash_of(const std::filesystem::path& path) const;
+  [[nodiscard]] uint64_t hash_of(const std::filesystem::path& path, const KeyedSum::Key& secret) const;
 
   std::filesystem::path folder_;
   std::filesystem::path scenario_file_;

@@ -143,7 +143,7 @@ void Study::join(const fs::path& folder) {
     throw InputError(fmt::format("the study in {} {}, {}", folder.string(), difference, kCannotJoin));
   }
   if (!earlier) {
-    for (const char* name : {"runs.csv", "report.html", "junit.xml", kInputsFile, kDoubtFile}) {
+    for (const char* name : {"runs.csv", "report.html", "junit.xml", kInputsFile, kDoubtFile, kWatchedFile}) {
       require_free(folder / name);
     }
   }
@@ -194,6 +194,31 @@ void Study::follow_move(const fs::path& folder) {
     follow(batch.cluster_file);
   }
   scenario_file = moved;
+  arguments = scenario_arguments;
+  arguments.insert(arguments.begin(), scenario_file);
+}
+
+std::string Study::with_whole_path(const std::string& flag) const {
+  const size_t value = flag.find('=') + 1;
+  const bool is_path =
+      flag.starts_with("--images=") || flag.starts_with("--template-directory=") || flag.starts_with("--from=");
+  return is_path ? flag.substr(0, value) + without_dots(fs::path(working_folder) / flag.substr(value)).string() : flag;
+}
+
+void Study::leave_lost_working_folder() {
+  if (std::error_code gone; fs::is_directory(working_folder, gone)) {
+    return;
+  }
+  const auto make_whole = [this](std::vector<std::string>& flags) {
+    std::ranges::transform(flags, flags.begin(), std::bind_front(&Study::with_whole_path, this));
+  };
+  const auto settle = [&](auto& batch) {
+    make_whole(batch.host_arguments);
+    batch.cluster_file = batch.cluster_file.empty() ? "" : without_dots(batch.cluster_file);
+  };
+  settle(*this);
+  std::ranges::for_each(earlier_batches, settle);
+  make_whole(scenario_arguments);
   arguments = scenario_arguments;
   arguments.insert(arguments.begin(), scenario_file);
 }

@@ -17,6 +17,8 @@ namespace simclock::study {
 inline constexpr const char* kStudyFile = "study.json";
 // It is there while something keeps a study from passing that none of its runs shows, and says what.
 inline constexpr const char* kDoubtFile = "doubt.txt";
+// The names of the files near the checkers, as of the last judging.
+inline constexpr const char* kWatchedFile = ".watched-files";
 
 // The past that some runs have in common. It is run once, from the scenario of the first.
 struct WarmUp {
@@ -57,6 +59,10 @@ struct Study {
   // If the scenario's file is gone, and there is one in the same place as seen from `folder`, they were moved together.
   // Whether that is the same scenario is for the InputBook to say.
   void follow_move(const std::filesystem::path& folder);
+  // If the folder that it was begun in is gone, no path goes on leading through that.
+  void leave_lost_working_folder();
+  // So that the flag means the same from any folder.
+  [[nodiscard]] std::string with_whole_path(const std::string& flag) const;
   [[nodiscard]] bool has_begun_in(const std::filesystem::path& folder) const;
   // What that point's run carries, so that no other is taken for it.
   [[nodiscard]] std::string mark_of(const Point& point) const { return id.empty() ? "" : id + '/' + name_of(point); }

@@ -43,6 +43,6 @@ So a usual run pays about 0.1 s for that image. A plain file costs one pass of S
 ## What is left
 
 - Two twins within one scenario are refused, since a host keeps one file for each content id.
-- A study notices a changed input between its runs by XXH3. Each run then has the file that was there, but the study does not say that they differ.
+- A study noticed a changed input between its runs by XXH3. It now uses [GMAC with a key of its own](../../bugs/study/bug-a-study-took-a-twin-for-its-input.md).
 - Programs and libraries that guests take from their hosts are compared by XXH3.
 - The replay of an earlier release's run has only content ids to go by.

@@ -73,3 +73,12 @@ def test_a_twin_in_the_originals_place_does_not_reach_the_results(simclock):
     (run.files("a") / "data").unlink()
     simclock("collect", run.dir)
     assert (run.files("a") / "data").read_bytes() == TWINS[0]
+
+
+@pytest.mark.parametrize("holder", [with_file, with_image])
+def test_a_study_takes_no_twin_for_its_input(simclock, holder):
+    file = simclock.scenario_file(scenario_of(a=holder(simclock, TWINS[0])))
+    study = simclock.run(file, seeds="1")
+    holder(simclock, TWINS[1])
+    assert "has changed" in simclock("resume", study.dir, status=2).stderr
+    assert "differs" in simclock.run(file, seeds="2", out=study.dir, status=2).said

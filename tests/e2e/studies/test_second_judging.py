@@ -1,12 +1,12 @@
 """A study that judges its runs again, or is asked again for its verdict, says no more than it knows."""
 
+import json
 import os
 import shutil
 
 import pytest
 
 from support.images import busybox_layer, tar_of
-from support.open_bugs import on_the_way, open_bug
 from support.printing import shell
 from support.tables import rows_of
 
@@ -187,38 +187,53 @@ def test_checkers_that_write_in_their_folder_overturn_no_failure_side_by_side(si
     assert verdicts(study) == ["failed"] * 3
 
 
-@open_bug("a study's `resume` passes over a completed run, however few copies it has")
-def test_resume_makes_the_missing_copies_of_a_completed_run(make_rig):
-    with on_the_way():
-        rig = make_rig(2)
-        study = rig.start({"duration": "1s", "guests": {"g": shell("echo word")}}, seeds="1").wait()
-        for log in rig.data(1).glob("runs/*/records/*.log"):
-            log.unlink()
-        assert rig.collect(study.dir / "seed-1").wait().summary["copies"] == 1
-        rig.resume(study.dir, cluster=None).wait()
-        collected = rig.collect(study.dir / "seed-1").wait()
-    assert collected.summary["copies"] == 2
+@pytest.mark.parametrize("lost", ["records", "."])
+def test_resume_makes_the_missing_copies_of_a_completed_run(make_rig, lost):
+    rig = make_rig(2)
+    study = rig.start({"duration": "1s", "guests": {"g": shell("echo word")}}, seeds="1").wait()
+    rig.kill_agent(1)
+    [folder] = rig.data(1).glob("runs/*/")
+    shutil.rmtree(folder / lost)
+    assert rig.collect(study.dir / "seed-1").wait().summary["copies"] == 1
+    rig.start_agent(1)
+    rig.resume(study.dir, cluster=None).wait()
+    assert json.loads((study.dir / "seed-1/summary.json").read_text())["copies"] == 2
+    rig.kill_agent(0)
+    assert rig.collect(study.dir.with_name("again"), run=folder.name).wait().stdout("g") == "word\n"
 
 
-@open_bug("only the files that are there show when a checker last changed")
 def test_a_checker_may_be_mended_by_removing_a_file(simclock):
-    with on_the_way():
-        scenario = judged_by(simclock, "test ! -e rule")
-        scenario.with_name("rule").touch()
-        study = simclock.run(scenario, seeds="1", status=1)
-        scenario.with_name("rule").unlink()
+    scenario = judged_by(simclock, "test ! -e rule")
+    scenario.with_name("rule").touch()
+    study = simclock.run(scenario, seeds="1", status=1)
+    scenario.with_name("rule").unlink()
     simclock("resume", study.dir)
 
 
-@open_bug("a study looks for its inputs by way of the folder of its first command")
-def test_a_finished_study_needs_no_folder_that_it_was_only_begun_in(simclock, monkeypatch):
-    with on_the_way():
-        (simclock.folder / "box.tar").write_bytes(tar_of(busybox_layer()))
-        project = {"services": {"g": {"image": "box", "command": "true"}}, "x-simclock": {"duration": "1s"}}
-        file, study = simclock.scenario_file(project), simclock.folder / "study"
-        (desk := simclock.folder / "desk").mkdir()
-        with monkeypatch.context() as at_desk:
-            at_desk.setattr(simclock, "folder", desk)
-            simclock("run", file, "--images", "..", "--seeds", "1", "--out", study)
-        shutil.rmtree(desk)
+def test_neither_an_earlier_removal_nor_a_scratch_file_excuses_a_failure(simclock):
+    scenario = judged_by(simclock, "test -e ../content")
+    scenario.with_name("rule").touch()
+    study = simclock.run(scenario, seeds="1", status=1)
+    scenario.with_name("rule").unlink()
+    simclock("resume", study.dir, status=1)
+    scenario.with_name("scratch").touch()
+    scenario.with_name("scratch").unlink()
+    (simclock.folder / "content").touch()
+    simclock("resume", study.dir, status=1)
+    assert verdicts(study) == ["inconclusive"]
+
+
+def test_a_study_needs_no_folder_that_it_was_only_begun_in(simclock, monkeypatch):
+    (box := simclock.folder / "box.tar").write_bytes(tar_of(busybox_layer()))
+    project = {"services": {"g": {"image": "box", "command": "true"}}, "x-simclock": {"duration": "1s"}}
+    file, study = simclock.scenario_file(project), simclock.folder / "study"
+    (desk := simclock.folder / "desk").mkdir()
+    with monkeypatch.context() as at_desk:
+        at_desk.setattr(simclock, "folder", desk)
+        simclock("run", file, "--images", "..", "--seeds", "1..2", "--out", study)
+    shutil.rmtree(desk)
     simclock("resume", study)
+    shutil.rmtree(study / "seed-2")
+    simclock("resume", study)
+    box.write_bytes(b"")
+    assert "box.tar has changed" in simclock("resume", study, status=2).stderr
