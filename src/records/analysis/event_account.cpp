@@ -1,10 +1,8 @@
 #include "records/analysis/event_account.h"
 
-#include "records/analysis/past_events.h"
-
 namespace simclock::records {
 
-nlohmann::json event_account(const SavedRun& run, MissRule rule) {
+nlohmann::json event_account(const SavedRun& run, MissRule rule, Wording wording) {
   const auto names_of = [&](const std::vector<GuestId>& guests) {
     std::vector<std::string> names;
     std::ranges::transform(guests, std::back_inserter(names), [&](GuestId guest) { return run.name_of(guest); });
@@ -12,7 +10,7 @@ nlohmann::json event_account(const SavedRun& run, MissRule rule) {
   };
   const History history = history_of(run);
   auto events = nlohmann::json::array();
-  for (const PastEvent& event : past_events(run, history)) {
+  for (const PastEvent& event : past_events(run, history, wording)) {
     events.push_back({{"at_ns", to_ns(event.at)},
                       {"action", event.action},
                       {"guests", names_of(event.guests)},

@@ -81,6 +81,7 @@ class HistoryReader final : public RecordVisitor {
       if (event == nullptr) {
         throw DamagedRecords(scenario_.guests[guest].name + " has noted an event that is not in the scenario");
       }
+      history_.noted.emplace(guest, noted->place.cue, noted->place.rank);
       if (noted->outcome == events::Outcome::kBegun) {
         corruptions_[guest].push_back(event);
       } else {

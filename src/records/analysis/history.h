@@ -2,7 +2,9 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "events/decisions.h"
@@ -58,6 +60,8 @@ struct History {
   events::Decisions decisions;
   std::vector<scenario::Occurrence> occurrences;
   std::vector<PastOutcome> outcomes;  // By guest.
+  // The guest, and the cue and the rank of the EventPlace, of each event that has begun or has had its outcome.
+  std::set<std::tuple<GuestId, scenario::CueId, uint32_t>> noted;
   std::vector<PastEvent> restarts;
   std::vector<PastFlip> flips;  // In time order.
   std::map<GuestId, std::vector<PastDiskFault>> disk_faults;

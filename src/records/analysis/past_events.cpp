@@ -5,6 +5,7 @@
 #include <array>
 #include <cstring>
 #include <map>
+#include <set>
 
 #include "events/timeline.h"
 #include "network/cued_links.h"
@@ -50,8 +51,21 @@ std::pair<std::string, std::string> describe(const Scenario& scenario, GuestId g
   }
 }
 
+// The instants at which a guest is left with its power on, and with its programs kept down by a crash.
+std::set<std::pair<GuestId, Instant>> find_held_guests(const std::vector<PastOutcome>& outcomes) {
+  std::set<std::pair<GuestId, Instant>> held;
+  std::map<GuestId, scenario::Holds> holds;
+  for (const auto& [guest, event, outcome] : outcomes) {
+    if (event.is_outage() || event.kind == Kind::kCrash || event.kind == Kind::kRecover) {
+      holds[guest].apply(event);
+      holds[guest].is_kept_down() ? void(held.emplace(guest, event.at)) : void(held.erase({guest, event.at}));
+    }
+  }
+  return held;
+}
+
 void add_guest_events(const Scenario& scenario, const std::vector<PastOutcome>& outcomes, bool is_by_kind_alone,
-                      std::vector<PastEvent>& past) {
+                      Wording wording, std::vector<PastEvent>& past) {
   // The events of one instant come by kind, with ends first. A guest that met them otherwise begins another round.
   using Order = std::tuple<Instant, size_t, size_t, uint32_t, std::pair<std::string, std::string>>;
   std::array kinds = {Kind::kMove, Kind::kStart,   Kind::kResume, Kind::kUnset, Kind::kRelease,
@@ -62,6 +76,7 @@ void add_guest_events(const Scenario& scenario, const std::vector<PastOutcome>& 
   }
   std::map<Order, std::vector<GuestId>> together;
   std::map<GuestId, Order> last;
+  const auto held = find_held_guests(outcomes);
   for (const PastOutcome& outcome : outcomes) {
     if (!has_changed_its_guest(scenario, outcome) ||
         (outcome.event.changes_settings() &&
@@ -71,6 +86,9 @@ void add_guest_events(const Scenario& scenario, const std::vector<PastOutcome>& 
     GuestEvent event = outcome.event;
     event.kind = event.kind == Kind::kRecover ? Kind::kStart : event.kind;
     auto words = describe(scenario, outcome.guest, event);
+    if (wording == Wording::kTodays && outcome.event.kind == Kind::kStart && held.contains({outcome.guest, event.at})) {
+      words = {"Powered on", ", whose programs a crash keeps down"};
+    }
     words.second += outcome.outcome == events::Outcome::kClockWasAhead ? ", all but clock.offset" : "";
     Order& before = last[outcome.guest];
     Order order{event.at, std::get<Instant>(before) == event.at ? std::get<1>(before) : 0,
@@ -231,12 +249,12 @@ bool has_changed_its_guest(const Scenario& scenario, const PastOutcome& past) {
          (past.outcome == events::Outcome::kClockWasAhead && scenario.changes.at(past.event.value).keys.size() > 1);
 }
 
-std::vector<PastEvent> past_events(const SavedRun& run, const History& history) {
+std::vector<PastEvent> past_events(const SavedRun& run, const History& history, Wording wording) {
   const Scenario& scenario = run.scenario;
   const events::Decisions& decisions = history.decisions;
   std::vector<PastEvent> past;
   // The summaries of earlier releases have that order, and are audited against this list.
-  add_guest_events(scenario, history.outcomes, run.segment_version() < kVersionWithTimedDrops, past);
+  add_guest_events(scenario, history.outcomes, run.segment_version() < kVersionWithTimedDrops, wording, past);
   add_partitions(scenario, decisions, past);
   add_router_changes(scenario, decisions, past);
   add_link_changes(scenario.network, decisions, past);

@@ -131,3 +131,16 @@ def test_the_kernels_work_follows_the_speed_and_waits_out_a_pause(simclock):
     assert ends["paused"] == pytest.approx(ends["plain"] + 1, abs=0.001)
     assert ends["spinner"] == pytest.approx(2, abs=0.01)
     simclock.check_crash_changes_nothing(scenario, run, after=1.2)
+
+
+@pytest.mark.parametrize("crash_lasts, starts", [("4s", [5]), ("2s", [3]), ("1.5s", [3])])
+def test_a_kill_that_ends_inside_a_crash_starts_nothing(simclock, crash_lasts, starts):
+    events = [{"at": "1s", "crash": "a", "for": crash_lasts}, {"at": "2s", "kill": "a", "for": "1s"}]
+    guest = {"run": ["sh", "-c", "echo up; sleep 99"], "expect": "running"}
+    run = simclock.run({"duration": "9s", "guests": {"a": guest}, "events": events})
+    assert run.stdout("a") == "up\nup\n"
+    assert [event["at_ns"] / 1e9 for event in run.summary["events"] if event["text"] == "Started a"] == starts
+    run.verify()
+    summary = run.dir / "summary.json"
+    summary.write_text(summary.read_text().replace("Powered on a, whose programs a crash keeps down", "Started a"))
+    run.verify()  # As 0.17.0 wrote it.

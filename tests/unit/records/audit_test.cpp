@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "events/outcome_note.h"
+#include "records/analysis/journeys.h"
 #include "unit/records/story.h"
 
 namespace simclock::records {
@@ -138,6 +139,42 @@ TEST(Audit, FailsOnACueWhoseEventNeverReachedItsGuest) {
                            guest::OutputStream::kNotes});
   std::ranges::stable_sort(story.outputs, {}, &StoryOutput::at);
   EXPECT_EQ(audit_of(ResultsFolder(story))[Check::kWhole].problems, 0);
+}
+
+TEST(Audit, FailsOnAnyLostEventThatWouldHaveLeftATrace) {
+  const auto problems = [](const std::string& events) {
+    return audit_of(
+               ResultsFolder(make_story("events: [{when: {printed: trouble, by: g1}, " + events + "}]")))[Check::kWhole]
+        .problems;
+  };
+  EXPECT_EQ(problems("corrupt: g2, files: data"), 1);
+  EXPECT_EQ(problems("delay: 550ms, kill: g2"), 1);
+  EXPECT_EQ(problems("exec: g2, command: /bin/true}, {at: 900ms, pause: g2"), 1);
+  EXPECT_EQ(problems("delay: 2s, kill: g2"), 0);
+}
+
+TEST(Audit, FailsIfAPacketHasNotMetTheLinksEvent) {
+  const auto story_with = [](const std::string& delay, Instant arrival) {
+    Story story = make_story(
+        "events: [{when: {printed: trouble, by: g1}, link: [a, b], set: {latency: 40ms}, delay: " + delay + "}]", 0);
+    story.packets = {{.source = 0,
+                      .destination = 1,
+                      .sent = kStart + 600ms,
+                      .arrival = arrival,
+                      .delivered = arrival,
+                      .bytes = tcp_packet(story.scenario.guests[0].address, story.scenario.guests[1].address, {}, {})}};
+    return story;
+  };
+  const auto arrival_with = [&](const std::string& delay) {
+    const ResultsFolder folder(story_with(delay, kStart + 700ms));
+    SavedRun run(folder.path);
+    run.load_network();
+    Instant arrival;
+    for_each_journey(run, {}, [&](const Journey& journey) { arrival = journey.hops.back().arrived; });
+    return arrival;
+  };
+  EXPECT_TRUE(audit_of(ResultsFolder(story_with("100ms", arrival_with("100ms")))).passed());
+  expect_only_failure(ResultsFolder(story_with("100ms", arrival_with("5s"))), Check::kWhole, "g0's packet at 0.6");
 }
 
 TEST(Audit, FailsOnALossThatNoEventExplains) {

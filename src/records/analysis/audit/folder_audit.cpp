@@ -141,6 +141,9 @@ void compare_events(const SavedRun& run, Findings& findings) {
       claimed["events_after_end"] != recorded["events_after_end"]) {
     recorded = event_account(run, MissRule::kEarlier);
   }
+  if (claimed["events"] != recorded["events"]) {
+    recorded["events"] = event_account(run, MissRule::kTodays, Wording::kEarlier)["events"];
+  }
   for (const auto& [key, value] : recorded.items()) {
     if (key != "warnings" && claimed[key] != value &&
         (key != "events" || claimed[key] != without_further_settings(value))) {
