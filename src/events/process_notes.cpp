@@ -10,12 +10,13 @@
 namespace simclock::events {
 namespace {
 
-constexpr std::array<std::string_view, 14> kStages{
-    "finished:", "stopped:", "cut:",  "failed:", "signalled:", "detaches:", "begun:",
-    "struck:",   "beside:",  "died:", "bereft:", "listens:",   "unready:",  "readied:"};
+constexpr std::array<std::string_view, 16> kStages{
+    "finished:", "stopped:", "cut:",    "failed:",  "signalled:", "detaches:", "begun:",  "struck:",
+    "beside:",   "died:",    "bereft:", "listens:", "unready:",   "readied:",  "fallen:", "risen:"};
 constexpr std::array<std::string_view, 2> kStreams{"stdout:", "stderr:"};
 constexpr std::string_view kEarlier = " earlier";
 constexpr std::string_view kUndone = "undone:";
+constexpr std::string_view kParting = "parting:";
 constexpr std::string_view kSdk = "sdk:";
 // Releases up to 0.9.0 noted each whole line after this.
 constexpr std::string_view kSdkLine = "assertion: ";
@@ -53,6 +54,14 @@ std::optional<StageNote> StageNote::parse(std::string_view note) {
     }
   }
   return std::nullopt;
+}
+
+std::string PartingNote::text() const { return fmt::format("{} {} {}", kParting, process, words); }
+
+std::optional<PartingNote> PartingNote::parse(std::string_view note) {
+  uint32_t process = 0;
+  return take(note, kParting, process) && note.starts_with(' ') ? std::optional(PartingNote{process, note.substr(1)})
+                                                                : std::nullopt;
 }
 
 std::string UndoneNote::text() const {

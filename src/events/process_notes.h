@@ -34,16 +34,27 @@ struct StageNote {
     kStruck,       // As kSignalled, but the signal came from another of the scenario's processes.
     kBesideExec,   // As kFinished, but an `exec` may have signalled it unseen. Only VMs up to 0.16.0 noted it.
     kDied,         // Of itself, and before any `stop`. Another note follows once its disk has let it go.
-    kChildKilled,  // See Services::on_child_killed.
+    kChildKilled,  // Something that it has started has crashed, or has left at another family's request.
     kListens,      // For the first time in this life.
     kUnready,      // Its guest's `ready` has been looked for in vain.
     kReady,
+    kProgramFailed,  // These two are for a server. See kernel::ServersPrograms.
+    kProgramsBack,
   };
   uint32_t process = 0;
   Stage stage = Stage::kFinished;
 
   [[nodiscard]] std::string text() const;
   static std::optional<StageNote> parse(std::string_view note);
+};
+
+// In place of kChildKilled, for a child that wrote this to a pipe on its standard output after it was asked to leave.
+struct PartingNote {
+  uint32_t process = 0;
+  std::string_view words;
+
+  [[nodiscard]] std::string text() const;
+  static std::optional<PartingNote> parse(std::string_view note);
 };
 
 // A VM's warning. It stands for an UndoneNote that would have come after the records' end.
@@ -71,7 +82,7 @@ struct WriterNote {
   static std::optional<WriterNote> parse(std::string_view note);
 };
 
-// One write by the Antithesis SDK.
+// One write by the Antithesis SDK. With no bytes, the SDK has begun to look for a place to write to.
 struct AssertionNote {
   uint32_t process = kUnknownProcess;
   uint32_t pid = 0;

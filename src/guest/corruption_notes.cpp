@@ -6,13 +6,14 @@
 
 namespace simclock::guest {
 
-void CorruptionNotes::watch(Place byte) {
+void CorruptionNotes::watch(Place byte, uint64_t sum) {
   if (!std::exchange(has_watched_, true)) {
     ++damages_;
     note_(events::kDamageNote);
   }
   unread_.emplace(first_of(byte), damages_ - 1);
   flipped_.insert(first_of(byte));
+  sums_[sector_of(byte)] = sum;
 }
 
 void CorruptionNotes::on_flip(std::string_view path, uint64_t bit) {
@@ -30,10 +31,12 @@ bool CorruptionNotes::has_unread_in(Place place) const {
   return next != unread_.end() && next->first < end_of(place);
 }
 
-std::vector<CorruptionNotes::Place> CorruptionNotes::unread() const {
+std::vector<CorruptionNotes::Place> CorruptionNotes::never_read() const {
   std::vector<Place> bytes;
-  for (const auto& [byte, damage] : unread_) {
-    bytes.push_back(place_of(byte));
+  for (const auto* some : {&unread_, &overwritten_}) {
+    for (const auto& [byte, damage] : *some) {
+      bytes.push_back(place_of(byte));
+    }
   }
   return bytes;
 }
@@ -50,16 +53,27 @@ void CorruptionNotes::on_read(Place place) {
   while (has_unread_in(place)) {
     const uint32_t damage = unread_.lower_bound(first_of(place))->second;
     note_(fmt::format("{}{}", events::kDamageReadNote, damage));
-    std::erase_if(unread_, [&](const auto& byte) { return byte.second == damage; });
+    for (auto* some : {&unread_, &overwritten_}) {
+      std::erase_if(*some, [&](const auto& byte) { return byte.second == damage; });
+    }
   }
 }
 
 void CorruptionNotes::on_overwrite(Place place) {
-  unread_.erase(unread_.lower_bound(first_of(place)), unread_.lower_bound(end_of(place)));
+  while (has_unread_in(place)) {
+    overwritten_.insert(unread_.extract(unread_.lower_bound(first_of(place))));
+  }
+}
+
+void CorruptionNotes::on_power_loss(Place byte, uint64_t sum) {
+  while (overwritten_.contains(first_of(byte)) && sums_.at(sector_of(byte)) == sum) {
+    unread_.insert(overwritten_.extract(first_of(byte)));
+  }
 }
 
 void CorruptionNotes::on_emptied(uint64_t disk) {
   unread_.erase(unread_.lower_bound({disk, 0, 0}), unread_.lower_bound({disk + 1, 0, 0}));
+  overwritten_.erase(overwritten_.lower_bound({disk, 0, 0}), overwritten_.lower_bound({disk + 1, 0, 0}));
   flipped_.erase(flipped_.lower_bound({disk, 0, 0}), flipped_.lower_bound({disk + 1, 0, 0}));
 }
 

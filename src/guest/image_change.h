@@ -29,13 +29,6 @@ inline std::set<std::string> paths_laid_over_images(const scenario::Guest& guest
   return paths;
 }
 
-// A new `run` alone lays the same image under the guest again, and damage must outlast that.
-inline bool ever_changes_image(const scenario::Guest& guest) {
-  return std::ranges::any_of(guest.renewals, [&](const scenario::Renewal& renewal) {
-    return !renewal.image.empty() && renewal.image != guest.image;
-  });
-}
-
 // Damage is none of the guest's writing, so a copy's piece at `offset` takes the image's bytes where it was hit.
 inline void overlook_flips(std::span<const CorruptionNotes::Place> flips, uint64_t offset, Bytes& copy,
                            ByteView given) {

@@ -19,6 +19,9 @@ void Career::note(Stage stage, Instant at) {
     case Stage::kChildKilled:
       child_killed_at_ = std::min(child_killed_at_, at);
       return;
+    case Stage::kProgramFailed:
+    case Stage::kProgramsBack:
+      return;
     case Stage::kListens:
       last_.has_listened = true;
       return;

@@ -25,34 +25,63 @@ const char* how_to_excuse(const scenario::Process& spec) {
              : "give it `expect: running` or `expect: any`, or give the check a `from` without its guest";
 }
 
+// A line counts only once it is whole.
+bool has_done_line(std::string_view text, bool is_whole, const RE2& pattern) {
+  const size_t end = is_whole ? text.size() : text.rfind('\n');
+  if (end == std::string_view::npos) {
+    return false;
+  }
+  bool has_one = false;
+  const std::string lines = valid_utf8(text.substr(0, end));
+  records::LogLines{.text = lines}.for_each([&](uint64_t, std::string_view line) {
+    has_one = has_one || RE2::PartialMatch(events::as_matched(line, pattern), pattern);
+  });
+  return has_one;
+}
+
 }  // namespace
 
 class Hearing::StageReader final : public records::RecordVisitor {
  public:
-  explicit StageReader(std::map<ProcessId, Career>& careers) : careers_(careers) {}
+  explicit StageReader(Hearing& hearing) : hearing_(hearing) {}
 
  private:
   void note(GuestId guest, Instant at, std::string_view text) override {
-    if (const auto undone = events::UndoneNote::parse(text); undone && careers_.contains({guest, undone->process})) {
-      careers_[{guest, undone->process}].note_undone(undone->made_at);
+    std::map<ProcessId, Career>& careers = hearing_.careers_;
+    if (const auto undone = events::UndoneNote::parse(text); undone && careers.contains({guest, undone->process})) {
+      careers[{guest, undone->process}].note_undone(undone->made_at);
     }
     if (events::OutcomeNote::parse(text)) {
-      std::for_each(careers_.lower_bound({guest, 0}), careers_.lower_bound({guest + 1, 0}),
-                    [](auto& each) { each.second.note_event(); });
+      for (auto* all : {&careers, &hearing_.programs_}) {
+        std::for_each(all->lower_bound({guest, 0}), all->lower_bound({guest + 1, 0}),
+                      [](auto& each) { each.second.note_event(); });
+      }
+    }
+    if (const auto parting = events::PartingNote::parse(text)) {
+      const std::string& done = hearing_.spec_of({guest, parting->process}).done;
+      if (done.empty() || !has_done_line(parting->words, false, *scenario::compile_pattern(done))) {
+        careers[{guest, parting->process}].note(Stage::kChildKilled, at);
+      }
     }
     if (const auto note = events::StageNote::parse(text)) {
-      careers_[{guest, note->process}].note(note->stage, at);
+      careers[{guest, note->process}].note(note->stage, at);
+      hearing_.programs_[{guest, note->process}].note(note->stage == Stage::kProgramFailed  ? Stage::kDied
+                                                      : note->stage == Stage::kProgramsBack ? Stage::kBegun
+                                                                                            : note->stage,
+                                                      at);
     }
   }
 
-  std::map<ProcessId, Career>& careers_;
+  Hearing& hearing_;
 };
 
 Hearing::Hearing(const records::SavedRun& run, const scenario::Scenario& scenario) : run_(run), scenario_(scenario) {
-  StageReader reader(careers_);
+  StageReader reader(*this);
   read_outputs(run, reader);
-  for (auto& [id, career] : careers_) {
-    career.note_end_of_run(run.manifest.limit());
+  for (auto* all : {&careers_, &programs_}) {
+    for (auto& [id, career] : *all) {
+      career.note_end_of_run(run.manifest.limit());
+    }
   }
   read_done_lines();
   for (scenario::SignId id = 0; id < scenario.signs.size(); ++id) {
@@ -79,19 +108,10 @@ void Hearing::read_done_lines() {
         (found->second.lives() > 1 && lines.at <= found->second.last().began)) {
       return;
     }
-    // A line counts only once it is whole.
-    const bool is_whole = lines.ending == records::LogLines::Ending::kNewline;
-    const size_t end = is_whole ? lines.text.size() : lines.text.rfind('\n');
-    if (end == std::string_view::npos) {
-      return;
+    if (has_done_line(lines.text, lines.ending == records::LogLines::Ending::kNewline,
+                      *patterns.at(spec_of(found->first).done))) {
+      found->second.note_done_line(lines.at, lines.stream == guest::OutputStream::kStderr);
     }
-    const RE2& pattern = *patterns.at(spec_of(found->first).done);
-    const std::string text = valid_utf8(lines.text.substr(0, end));
-    records::LogLines{.text = text}.for_each([&](uint64_t, std::string_view line) {
-      if (RE2::PartialMatch(events::as_matched(line, pattern), pattern)) {
-        found->second.note_done_line(lines.at, lines.stream == guest::OutputStream::kStderr);
-      }
-    });
   });
   merger.keeps_writers_apart = true;
   merger.read_all();
@@ -241,6 +261,9 @@ const char* Hearing::what_is_wrong_with_server(ProcessId id) const {
   }
   if (career.may_fail_at_each_start()) {
     return "had ended of itself, and did not run long enough after that to count as back";
+  }
+  if (programs_.at(id).may_fail_at_each_start()) {
+    return "had started a program that failed, and did not run that again for long enough to count as back";
   }
   return career.was_never_ready() || lacks_ready_line(id.guest) ? "never got ready" : nullptr;
 }

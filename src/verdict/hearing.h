@@ -48,7 +48,9 @@ class Hearing {
 
   const records::SavedRun& run_;
   const scenario::Scenario& scenario_;
-  std::map<scenario::ProcessId, Career> careers_;       // Of those that have begun, or were kept from that.
+  std::map<scenario::ProcessId, Career> careers_;  // Of those that have begun, or were kept from that.
+  // The same, but a life also ends when a server's program fails, and another begins when that is back.
+  std::map<scenario::ProcessId, Career> programs_;
   std::map<GuestId, scenario::SignId> ready_lines_;     // Of the guests whose `ready` is a line.
   mutable std::optional<events::Decisions> decisions_;  // They take another pass over the output.
 };

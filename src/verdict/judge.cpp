@@ -118,7 +118,7 @@ Finding Judge::make(const scenario::Check& check) {
     case scenario::Check::Kind::kMetric:
       return check_metric(check, unheard);
     case scenario::Check::Kind::kAssertions:
-      return check_assertions(check, unheard);
+      return check_assertions(check, unheard ? unheard : records::find_mute_sdk(run_, check.guests));
     case scenario::Check::Kind::kCommand:
       break;
   }

@@ -8,6 +8,7 @@
 #include "base/utf8.h"
 #include "records/store/file_choice.h"
 #include "scenario/guest_paths.h"
+#include "scenario/left_links.h"
 
 namespace simclock::verdict {
 namespace {
@@ -17,7 +18,7 @@ using scenario::GuestMount;
 using scenario::is_within;
 
 // A virtual environment links to its interpreter, wherever that is installed, and a log to /dev/stdout. No report lies
-// there. But images keep their applications in places such as /usr/src.
+// there unless the guest has written it. Elsewhere, a link to nothing may be all that is left of one.
 bool is_of_the_system(const fs::path& path) {
   const auto is_in = [&](std::initializer_list<const char*> folders) {
     return std::ranges::any_of(folders, [&](const char* folder) { return is_within(path, folder); });
@@ -52,7 +53,8 @@ bool goes_astray(const records::LeftFile& link, const scenario::Guest& guest) {
     const auto holds_data = [&](const GuestMount& mount) {
       return !mount.volume.empty() && !mount.read_only && is_within(target, mount.path);
     };
-    return is_saved || !is_of_the_system(target) || std::ranges::any_of(guest.mounts, holds_data);
+    return is_saved || (link.mode & scenario::kLeadsToAChange) != 0 || !is_of_the_system(target) ||
+           std::ranges::any_of(guest.mounts, holds_data);
   }
   return std::ranges::any_of(guest.mounts, [&](const GuestMount& mount) {
     return is_left_out_of(saved, mount) && is_within(target, mount.path);

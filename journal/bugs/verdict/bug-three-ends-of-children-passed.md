@@ -17,9 +17,9 @@ family is lost when it exits, however it does so.
 
 **Cost.** The VM kernel's recipe changed. A child whose handler raises `timeout -s ABRT`'s signal again now leaves its check inconclusive.
 
-## Still open: a server's child
+## A server's child
 
-A server counts as up while its wrapper outlives its crashed child (`open_bugs/test_verdicts.py`). Three rules were weighed, and none was built.
+A server counted as up while its wrapper outlived its crashed child. Three rules were weighed then, and none was built. It was [mended later](bug-a-wrapper-outlived-its-server.md).
 
 | Rule | Why not |
 | --- | --- |

@@ -31,6 +31,9 @@ constexpr Duration kBetweenLooksAtTheDying = 10ms;
 constexpr std::array kOwnSignals{SIGABRT, SIGSEGV, SIGBUS,  SIGFPE,    SIGILL,  SIGTRAP, SIGSYS,
                                  SIGPIPE, SIGALRM, SIGPROF, SIGVTALRM, SIGXCPU, SIGXFSZ, SIGIO};
 
+// It is less than a VM tells of one write, so no line is made of two writes with a gap between them.
+constexpr size_t kMostPartingBytes = 2048;
+
 // A terminal sends these too, which only the family itself can have made.
 constexpr std::array kSignalsOfScripts{SIGHUP, SIGINT, SIGTERM};
 
@@ -260,12 +263,54 @@ void Services::on_signal_from_another(size_t process, int signal) {
   services_[process].signals_from_others.set(signal);
 }
 
-void Services::on_child_killed(size_t process, int signal, bool is_own) {
+void Services::follow_programs(size_t process, auto change) {
   Service& service = services_[process];
-  const bool is_scripted =
-      signal == SIGPIPE || (std::ranges::count(kSignalsOfScripts, signal) > 0 && !service.signals_from_others[signal]);
-  if ((is_own || !is_scripted) && !service.is_family_killed && is_program(process) &&
-      !std::exchange(service.has_lost_a_child, true)) {
+  if (spec_of(process).expect.kind != scenario::Expectation::Kind::kRunning || !is_program(process) ||
+      !service.lives() || service.told_to_stop || service.is_family_killed) {
+    return;
+  }
+  ServersPrograms& programs = programs_[process];
+  const bool was_one_down = programs.is_one_down();
+  change(programs);
+  if (programs.is_one_down() != was_one_down) {
+    service.has_listened = false;
+    note_stage(process, was_one_down ? Stage::kProgramsBack : Stage::kProgramFailed);
+  }
+}
+
+void Services::on_command(size_t process, uint32_t command) {
+  follow_programs(process, [&](ServersPrograms& programs) { programs.on_command(command); });
+}
+
+void Services::on_parting_words(size_t process, int pid, std::string_view bytes) {
+  std::string& words = services_[process].parting_words[pid];
+  if (words.append(bytes).size() > kMostPartingBytes) {
+    const size_t cut = words.find('\n', words.size() - kMostPartingBytes);
+    words.erase(0, cut == std::string::npos ? cut : cut + 1);
+  }
+}
+
+bool Services::has_crashed(size_t process, const ChildDeath& child) const {
+  const int signal = fatal_signal(child.status);
+  const bool is_scripted = signal == SIGPIPE || (std::ranges::count(kSignalsOfScripts, signal) > 0 &&
+                                                 !services_[process].signals_from_others[signal]);
+  return child.is_killed() && (child.is_by_own_signal() || !is_scripted);
+}
+
+void Services::on_child_death(size_t process, const ChildDeath& child) {
+  Service& service = services_[process];
+  const auto words = service.parting_words.extract(child.pid);
+  if (service.is_family_killed || !is_program(process)) {
+    return;
+  }
+  const bool is_crash = has_crashed(process, child);
+  // Events may kill a server freely.
+  follow_programs(process, [&](ServersPrograms& programs) {
+    programs.on_death(child, is_crash && !service.signals_from_others[fatal_signal(child.status)]);
+  });
+  if (words && may_be_checked()) {
+    init_.note(events::PartingNote{static_cast<uint32_t>(process), words.mapped()}.text());
+  } else if ((child.sent_away_by != 0 || is_crash) && !std::exchange(service.has_lost_a_child, true)) {
     note_stage(process, Stage::kChildKilled);
   }
 }
@@ -387,6 +432,9 @@ void Services::start(size_t process) {
              .runs = true,
              .failure_to_tell = service.failure_to_tell,
              .restarts = service.restarts};
+  if (const auto programs = programs_.find(process); programs != programs_.end()) {
+    programs->second.on_start();
+  }
   if (const auto exec = open_execs_.extract(process)) {
     note_outcome(exec.mapped(), Outcome::kApplied);
     if (init_.now() == resumed_at_) {
@@ -681,7 +729,8 @@ void Services::on_listening(uint16_t port) {
   }
 }
 
-void Services::on_family_listening(size_t process) {
+void Services::on_family_listening(size_t process, uint32_t command) {
+  follow_programs(process, [&](ServersPrograms& programs) { programs.on_listening(command); });
   if (is_program(process) && !std::exchange(services_[process].has_listened, true)) {
     note_stage(process, Stage::kListens);
   }

@@ -15,12 +15,10 @@
 #include "events/timeline.h"
 #include "guest/authors.h"
 #include "guest/guest.h"
+#include "guest/kernel/children.h"
 #include "guest/kernel/restarts.h"
 
 namespace simclock::kernel {
-
-// These ask a process to leave, which may take it any time.
-inline constexpr std::array kRequestsToLeave{SIGTERM, SIGINT, SIGQUIT};
 
 // The mind of a guest's init: when each of the scenario's processes starts, stops and starts again, whether the guest
 // is ready, and whether a process ended as the scenario expects. It runs nothing itself, so process guests and VMs
@@ -84,10 +82,12 @@ class Services {
   void on_signal_ignored(size_t process, int signal);
   // It, or something that it has started, has not ignored a signal from another of the scenario's processes.
   void on_signal_from_another(size_t process, int signal);
-  // Something that it has started in its present life dies of a signal, or leaves at another family's request. None of
-  // its family has sent that, but for the victim to itself: alone, or as a crash. `is_own` says that it has done so, or
-  // for SIGPIPE that it wrote to a broken TCP connection.
-  void on_child_killed(size_t process, int signal, bool is_own);
+  // These three are for something that it has started in its present life. That has begun a program;
+  void on_command(size_t process, uint32_t command);
+  // writes to a pipe on its standard output, after another family has asked it to leave;
+  void on_parting_words(size_t process, int pid, std::string_view bytes);
+  // or dies.
+  void on_child_death(size_t process, const ChildDeath& child);
   // See events::UndoneNote.
   void on_changes_lost(const guest::Authors& authors);
   // To a file or a folder of a file system in memory.
@@ -98,7 +98,7 @@ class Services {
   void on_exit(size_t process, int status);
   // These two are for an address that other guests can reach.
   void on_listening(uint16_t port);
-  void on_family_listening(size_t process);
+  void on_family_listening(size_t process, uint32_t command);
   // Something that one of the processes had left behind has ended.
   void on_orphans_end();
 
@@ -136,15 +136,16 @@ class Services {
     bool has_defied_stop = false;  // Its time to leave was over when an event struck.
     bool has_ended = false;        // And nothing is to start it again.
     bool has_succeeded = false;
-    bool is_detached = false;               // It has finished, and left something running.
-    bool is_crashed = false;                // A crash has killed it, or is about to.
-    bool is_swept = false;                  // So has the restart of another process.
-    bool is_family_killed = false;          // It does not start again until all of that has gone.
-    bool is_kept_down = false;              // Until the end of a crash.
-    bool is_recalled = false;               // The crash has ended before it had died.
-    std::map<int, Instant> signals_sent;    // By events, with until when each may be the cause of its end.
-    std::multiset<int> signals_felt;        // Those of them that it did not ignore, and that did not just stop it.
-    std::bitset<NSIG> signals_from_others;  // See on_signal_from_another.
+    bool is_detached = false;                  // It has finished, and left something running.
+    bool is_crashed = false;                   // A crash has killed it, or is about to.
+    bool is_swept = false;                     // So has the restart of another process.
+    bool is_family_killed = false;             // It does not start again until all of that has gone.
+    bool is_kept_down = false;                 // Until the end of a crash.
+    bool is_recalled = false;                  // The crash has ended before it had died.
+    std::map<int, Instant> signals_sent;       // By events, with until when each may be the cause of its end.
+    std::multiset<int> signals_felt;           // Those of them that it did not ignore, and that did not just stop it.
+    std::bitset<NSIG> signals_from_others;     // See on_signal_from_another.
+    std::map<int, std::string> parting_words;  // The last whole lines of each child, and what follows them.
     Death death;
     std::optional<int> failure_to_tell;  // The last, under `expect: warn`.
     std::optional<int> failure_to_mend;  // Its own, until the restart that excuses it.
@@ -182,6 +183,9 @@ class Services {
   [[nodiscard]] bool is_excused(const Service& service, int status) const;
   void note_stage(size_t process, events::StageNote::Stage stage);
   [[nodiscard]] events::StageNote::Stage stage_at_exit(size_t process) const;
+  [[nodiscard]] bool has_crashed(size_t process, const ChildDeath& child) const;
+  // If it is a server that lives, makes the change to its ServersPrograms and notes what comes of that.
+  void follow_programs(size_t process, auto change);
   // What it had left running is about to be killed.
   void cut_off_family(size_t process);
   // Nothing if the scenario allows its death.
@@ -201,6 +205,7 @@ class Services {
 
   Init& init_;
   std::vector<Service> services_;
+  std::map<size_t, ServersPrograms> programs_;
   std::map<size_t, events::EventPlace> open_execs_;  // Whose commands have yet to start.
   guest::Authors authors_in_memory_;                 // Only if the results have such files.
   Instant resumed_at_ = kNever;

@@ -39,14 +39,6 @@ bool is_busy(const Thread* thread) {
   return thread->runnable() || thread->step == Step::kPagedIn || thread->on_signal() == OnSignal::kIgnore;
 }
 
-// A script may end its child in any way. But a child that raises a crash's signal has crashed, whoever else sent it.
-bool is_ended_by_kin(const Process& child, int signal) {
-  constexpr std::array kSignalsOfCrashes{SIGABRT, SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS};
-  const bool has_crashed =
-      (child.own_signals & signal_bit(signal)) != 0 && std::ranges::count(kSignalsOfCrashes, signal) > 0;
-  return (child.signals_from_kin & signal_bit(signal)) != 0 && !has_crashed;
-}
-
 // It will be dropped, or will only stop the process.
 bool goes_unfelt(const Process& target, int signal) {
   const Disposition disposition = disposition_of(target, signal);
@@ -279,11 +271,23 @@ void Supervisor::on_signal_spent(int pid, int signal) {
   }
 }
 
+// A wrapper raises the signal that its child dies of. A parent that has sent the signal itself is no such wrapper.
+void Supervisor::note_signal_from_kin(Process& target, int signal) {
+  target.signals_from_kin |= signal_bit(signal);
+  if (Process* parent = kernel_.processes().find(target.parent_pid);
+      parent != nullptr && !kernel_.scheduler().idle() && parent != &kernel_.scheduler().current().process()) {
+    parent->signals_to_pass_on |= signal_bit(signal);
+  }
+}
+
 void Supervisor::on_signal_sent(uint32_t origin, Process& target, int signal, bool is_to_itself) {
   if (is_to_itself) {
     target.own_signals |= signal == SIGPIPE ? 0 : signal_bit(signal);
+    if ((target.signals_to_pass_on & signal_bit(signal)) != 0) {
+      note_signal_from_kin(target, signal);
+    }
   } else if (origin == target.origin) {
-    target.signals_from_kin |= signal_bit(signal);
+    note_signal_from_kin(target, signal);
   } else if (powered_ && !target.exit_status && !is_of_earlier_life(target) && !goes_unfelt(target, signal)) {
     target.sent_away_by = std::ranges::count(kRequestsToLeave, signal) > 0 ? signal : target.sent_away_by;
     services_.on_signal_from_another(target.origin, signal);
@@ -296,19 +300,37 @@ void Supervisor::on_death(const Process& process, int status) {
   }
   if (const auto own = running_.find(process.pid); own != running_.end()) {
     services_.on_death(own->second, status);
-  } else if (is_of_earlier_life(process)) {
-    return;
-  } else if (process.sent_away_by != 0) {
-    services_.on_child_killed(process.origin, process.sent_away_by, /*is_own=*/false);
-  } else if (WIFSIGNALED(status) && !is_ended_by_kin(process, WTERMSIG(status))) {
-    services_.on_child_killed(process.origin, WTERMSIG(status),
-                              (process.own_signals & signal_bit(WTERMSIG(status))) != 0);
+  } else if (!is_of_earlier_life(process)) {
+    services_.on_child_death(process.origin, {.pid = process.pid,
+                                              .status = status,
+                                              .signals_from_kin = process.signals_from_kin,
+                                              .own_signals = process.own_signals,
+                                              .sent_away_by = process.sent_away_by,
+                                              .command = process.command,
+                                              .has_execed = process.has_execed,
+                                              .is_orphan = process.parent_pid == kInitPid,
+                                              .has_listened = process.has_listened,
+                                              .is_below_a_listener = process.is_below_a_listener});
+  }
+}
+
+void Supervisor::on_exec(const Process& process) {
+  if (!is_of_earlier_life(process)) {
+    services_.on_command(process.origin, process.command);
+  }
+}
+
+void Supervisor::on_parting_words(const Process& process, std::string_view bytes) {
+  if (!is_of_earlier_life(process)) {
+    services_.on_parting_words(process.origin, process.pid, bytes);
   }
 }
 
 void Supervisor::on_listening(uint16_t port) {
-  if (const Process& listener = kernel_.scheduler().current().process(); !is_of_earlier_life(listener)) {
-    services_.on_family_listening(listener.origin);
+  Process& listener = kernel_.scheduler().current().process();
+  listener.has_listened = true;
+  if (!is_of_earlier_life(listener)) {
+    services_.on_family_listening(listener.origin, listener.command);
   }
   services_.on_listening(port);
 }

@@ -47,6 +47,8 @@ class Supervisor final : private InitProcess, private Services::Init {
   void on_listening(uint16_t port) override;
   void on_signal_spent(int pid, int signal) override;
   void on_death(const Process& process, int status) override;
+  void on_exec(const Process& process) override;
+  void on_parting_words(const Process& process, std::string_view bytes) override;
   void on_signal_sent(uint32_t origin, Process& target, int signal, bool is_to_itself) override;
   void on_changes_lost(const guest::Authors& authors) override { services_.on_changes_lost(authors); }
   void on_change_in_memory() override;
@@ -69,6 +71,7 @@ class Supervisor final : private InitProcess, private Services::Init {
 
   void plan();
   void look_for_survivors();
+  void note_signal_from_kin(Process& target, int signal);
   void apply(const scenario::GuestEvent& event);
   void renew(const scenario::Renewal& renewal);
   void follow_settings(const scenario::GuestEvent& event);

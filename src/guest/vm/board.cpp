@@ -261,6 +261,7 @@ void Board::serve() {
         break;
       case SIMCLOCK_DISK_FLIP:
         disks_.store().flip(request.time);
+        flipped_sector_ = request.time / 8 / DiskFile::kSectorBytes;
         kernel_->reply({});
         break;
       case SIMCLOCK_DISK_ALLOCATED:
@@ -275,9 +276,13 @@ void Board::serve() {
       case SIMCLOCK_NEXT_CORRUPTION:
         kernel_->reply({}, as_view(encode(listener_.next_corruption())));
         break;
-      case SIMCLOCK_BYTES_FLIPPED:
-        listener_.corruption_notes().watch(place_in(payload));
+      case SIMCLOCK_BYTES_FLIPPED: {
+        const std::optional<uint64_t> sector = std::exchange(flipped_sector_, std::nullopt);
+        listener_.corruption_notes().watch(
+            place_in(payload),
+            sector ? guest::CorruptionNotes::sum_of(disks_.store().file().read(*sector, *sector + 1)) : 0);
         break;
+      }
       case SIMCLOCK_BYTES_READ:
         listener_.corruption_notes().on_read(place_in(payload));
         break;
@@ -327,14 +332,20 @@ void Board::serve() {
       case SIMCLOCK_DIED:
         listener_.on_death(static_cast<int>(request.time), load<int32_t>(payload.data()));
         break;
-      case SIMCLOCK_CHILD_KILLED:
-        listener_.on_child_killed(static_cast<int>(request.time), payload[0], payload[1] != 0);
+      case SIMCLOCK_CHILD_DIED:
+        listener_.on_child_death(static_cast<int>(request.time), load<simclock_child_death>(payload.data()));
+        break;
+      case SIMCLOCK_COMMAND_RUNS:
+        listener_.on_command(static_cast<int>(request.time), load<uint32_t>(payload.data()));
+        break;
+      case SIMCLOCK_PARTING_WORDS:
+        listener_.on_parting_words(static_cast<int>(request.time >> 32), static_cast<int>(request.time), payload);
         break;
       case SIMCLOCK_STRUCK:
         listener_.on_struck(static_cast<int>(request.time), payload.front());
         break;
       case SIMCLOCK_LISTENS:
-        listener_.on_listening(static_cast<int>(request.time));
+        listener_.on_listening(static_cast<int>(request.time), load<uint32_t>(payload.data()));
         break;
       case SIMCLOCK_CHANGE:
         listener_.on_change(load<simclock_change>(payload.data()));

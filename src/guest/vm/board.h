@@ -33,9 +33,11 @@ class Board {
     virtual void on_family_ended(int pid) = 0;
     virtual void on_signal_spent(int pid, int signal) = 0;
     virtual void on_death(int pid, int status) = 0;
-    virtual void on_child_killed(int family, int signal, bool is_own) = 0;
+    virtual void on_child_death(int family, const simclock_child_death& death) = 0;
+    virtual void on_command(int family, uint32_t command) = 0;
+    virtual void on_parting_words(int family, int pid, ByteView bytes) = 0;
     virtual void on_struck(int family, int signal) = 0;
-    virtual void on_listening(int family) = 0;
+    virtual void on_listening(int family, uint32_t command) = 0;
     virtual void on_change(const simclock_change& change) = 0;
     virtual void on_notice(Instant at, const InitNotice& notice, ByteView bytes) = 0;
     virtual void on_remapping() = 0;
@@ -129,6 +131,7 @@ class Board {
   std::unique_ptr<KernelProcess> kernel_;
   FileServer files_;
   BoardDisks disks_;
+  std::optional<uint64_t> flipped_sector_;  // Until the kernel has said which file that is in.
   GuestId id_;
   devices::Uplink& uplink_;
   Listener& listener_;

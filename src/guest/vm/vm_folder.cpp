@@ -160,14 +160,19 @@ VmFolder::~VmFolder() {
   fs::remove_all(guest::world().scratch_folder_of(id_), ignored);
 }
 
-void VmFolder::renew(const scenario::Renewal& renewal, scenario::Version version) {
+bool VmFolder::renew(const scenario::Renewal& renewal, scenario::Version version) {
+  const scenario::Guest& guest = guest::world().scenario().guests[id_];
+  const bool is_other_image = guest.image_in(version) != guest.image_in(versions_.present);
+  programs_ = version;
   former_versions_ = versions_;
-  versions_.present = version;
+  // Each version numbers the image's files anew.
+  versions_.present = is_other_image ? version : versions_.present;
   for (const uint32_t disk : renewal.emptied_disks) {
     empty_disk(disk);
     disk == 0 ? written_copies_.clear() : void();
-    versions_.of_volumes = disk == 0 ? version : versions_.of_volumes;
+    versions_.of_volumes = disk == 0 ? versions_.present : versions_.of_volumes;
   }
+  return is_other_image;
 }
 
 VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, const kernel::NameServer::State& names, uint64_t seed,
@@ -193,8 +198,8 @@ VmFolder::Boot VmFolder::boot(const scenario::Guest& guest, const kernel::NameSe
                         outlook.has_quota,
                         {written.begin(), written.end()},
                         std::move(damage)},
-                       id_, versions_.present, LowerTree(id_, versions_, etc_files(id_, guest)),
-                       std::move(kept_sectors), written_copies_),
+                       id_, programs_, LowerTree(id_, versions_, etc_files(id_, guest)), std::move(kept_sectors),
+                       written_copies_),
             BoardDisks(disks_, queues)};
   if (changes_image) {
     boot.files.serve_former_tree(LowerTree(id_, former_versions_, etc_files(id_, guest)));

@@ -34,7 +34,8 @@ class VmFolder {
   // While the power is off. That disk becomes as it was at the start; 0 is the guest's own.
   void empty_disk(size_t number) { disks_.empty(number); }
   // For later boots. If the VM keeps its disk under a new image, the next must be one with kChangeImage.
-  void renew(const scenario::Renewal& renewal, scenario::Version version);
+  // Returns whether the image is another than before.
+  bool renew(const scenario::Renewal& renewal, scenario::Version version);
   // `guest` holds the processes' times for this boot.
   Boot boot(const scenario::Guest& guest, const kernel::NameServer::State& names, uint64_t seed, BootPurpose purpose,
             std::string kept_sectors, std::vector<guest::CorruptionNotes::Place> damage);
@@ -45,6 +46,7 @@ class VmFolder {
   GuestId id_;
   DiskStore disks_;
   uint64_t boots_ = 0;
+  scenario::Version programs_ = 0;
   LowerTree::Versions versions_;
   LowerTree::Versions former_versions_;
   // Those of the overlay's copies to which a program's bytes have been saved, since the last change of image.

@@ -9,7 +9,6 @@
 #include "events/timeline.h"
 #include "guest/corruption_notes.h"
 #include "guest/guest.h"
-#include "guest/image_change.h"
 #include "guest/kernel/cpu/hidden_load.h"
 #include "guest/kernel/net/ip/ip_header.h"
 #include "guest/kernel/services.h"
@@ -273,8 +272,9 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
         board_ ? board_->cut_power() : void();
         tear_writes();
         power_off();
-        if (std::exchange(may_have_lost_damage_, false)) {
+        if (std::exchange(may_have_lost_damage_, false) || corruption_notes_.has_overwritten()) {
           boot_for_chore(BootPurpose::kFindLostDamage);
+          corruption_notes_.forget_overwritten();
         }
         return corrupt_while_off();
       case EventKind::kPause:
@@ -299,11 +299,11 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
 
   // Its own kernel formats a blank disk. That is done at once, since the run may end before the next boot.
   void renew(const scenario::Renewal& renewal) {
-    folder_.renew(renewal, timeline_.version());
+    const bool is_other_image = folder_.renew(renewal, timeline_.version());
     for (const size_t disk : renewal.emptied_disks) {
       corruption_notes_.on_emptied(disk);
     }
-    if (!renewal.image.empty() && std::ranges::count(renewal.emptied_disks, 0) == 0) {
+    if (is_other_image && std::ranges::count(renewal.emptied_disks, 0) == 0) {
       boot_for_chore(BootPurpose::kChangeImage);
     }
     if (!renewal.emptied_disks.empty()) {
@@ -441,10 +441,10 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
   }
 
   [[nodiscard]] std::vector<guest::CorruptionNotes::Place> damage_for(BootPurpose purpose) const {
-    if (purpose == BootPurpose::kChangeImage && guest::ever_changes_image(spec())) {
+    if (purpose == BootPurpose::kChangeImage) {
       return corruption_notes_.flipped_in({.disk = 0}, {.disk = 1});
     }
-    return purpose == BootPurpose::kFindLostDamage ? corruption_notes_.unread()
+    return purpose == BootPurpose::kFindLostDamage ? corruption_notes_.never_read()
                                                    : std::vector<guest::CorruptionNotes::Place>{};
   }
 
@@ -570,9 +570,30 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
     }
   }
 
-  void on_child_killed(int family, int signal, bool is_own) override {
+  void on_child_death(int family, const simclock_child_death& death) override {
     if (const auto process = present_process_of(family)) {
-      services_.on_child_killed(*process, signal, is_own);
+      services_.on_child_death(*process, {.pid = death.pid,
+                                          .status = death.status,
+                                          .signals_from_kin = death.signals_from_kin,
+                                          .own_signals = death.own_signals,
+                                          .sent_away_by = death.sent_away_by,
+                                          .command = death.command,
+                                          .has_execed = death.has_execed != 0,
+                                          .is_orphan = death.is_orphan != 0,
+                                          .has_listened = death.has_listened != 0,
+                                          .is_below_a_listener = death.is_below_a_listener != 0});
+    }
+  }
+
+  void on_command(int family, uint32_t command) override {
+    if (const auto process = present_process_of(family)) {
+      services_.on_command(*process, command);
+    }
+  }
+
+  void on_parting_words(int family, int pid, ByteView bytes) override {
+    if (const auto process = present_process_of(family)) {
+      services_.on_parting_words(*process, pid, as_text(bytes));
     }
   }
 
@@ -582,9 +603,9 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
     }
   }
 
-  void on_listening(int family) override {
+  void on_listening(int family, uint32_t command) override {
     if (const auto process = present_process_of(family)) {
-      services_.on_family_listening(*process);
+      services_.on_family_listening(*process, command);
     }
   }
 
@@ -622,6 +643,8 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
         return end_corruption();
       case InitNotice::Kind::kDamageLost:
         return corruption_notes_.on_overwrite(load<guest::CorruptionNotes::Place>(bytes.data()));
+      case InitNotice::Kind::kSectorFound:
+        return corruption_notes_.on_power_loss(load<guest::CorruptionNotes::Place>(bytes.data()), notice.value);
       case InitNotice::Kind::kSynced:
         is_synced_ = true;
         return;

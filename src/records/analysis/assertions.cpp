@@ -78,6 +78,23 @@ class LineCollector final : public RecordVisitor {
   std::vector<Line> lines_;
 };
 
+class MuteSdkFinder final : public RecordVisitor {
+ public:
+  std::map<std::pair<GuestId, uint32_t>, Instant> seekers;  // By pid.
+
+ private:
+  void note(GuestId guest, Instant at, std::string_view text) override {
+    if (const auto piece = events::AssertionNote::parse(text); piece && !piece->bytes.empty()) {
+      heard_.emplace(guest, piece->pid);
+      seekers.erase({guest, piece->pid});
+    } else if (piece && !heard_.contains({guest, piece->pid})) {
+      seekers.try_emplace({guest, piece->pid}, at);
+    }
+  }
+
+  std::set<std::pair<GuestId, uint32_t>> heard_;
+};
+
 // Some SDKs put nothing between their reports.
 std::vector<Json> reports_in(const std::string& text) {
   std::vector<Json> reports;
@@ -171,6 +188,20 @@ std::vector<std::string> shortfalls(const Assertions& assertions) {
     }
   }
   return found;
+}
+
+std::optional<std::string> find_mute_sdk(const SavedRun& run, const std::vector<GuestId>& guests) {
+  MuteSdkFinder finder;
+  read_outputs(run, finder);
+  for (const auto& [writer, at] : finder.seekers) {
+    if (std::ranges::count(guests, writer.first) > 0) {
+      return fmt::format(
+          "a program on {} looked for libvoidstar.so at {} s, as an SDK does, and then opened no file for its reports. "
+          "Have it keep ANTITHESIS_SDK_LOCAL_OUTPUT as simclock sets it",
+          run.name_of(writer.first), seconds_text(at));
+    }
+  }
+  return std::nullopt;
 }
 
 Assertions read_assertions(const SavedRun& run, const std::vector<GuestId>& guests) {

@@ -35,6 +35,9 @@ std::vector<std::string> violations(const Assertions& assertions);
 // And those that still lack an outcome, which another run could supply.
 std::vector<std::string> shortfalls(const Assertions& assertions);
 
+// For people: the first program whose SDK looked for a place to report to, and found none.
+std::optional<std::string> find_mute_sdk(const SavedRun& run, const std::vector<GuestId>& guests);
+
 // Throws std::runtime_error for a byte that cannot be read, since it might have told of a violation.
 Assertions read_assertions(const SavedRun& run, const std::vector<GuestId>& guests);
 

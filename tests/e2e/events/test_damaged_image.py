@@ -4,7 +4,6 @@ import pytest
 
 from support.eventful import KINDS, shell
 from support.images import busybox_image, file
-from support.open_bugs import on_the_way, open_bug
 
 pytestmark = [pytest.mark.usefixtures("vm_kernel"), pytest.mark.parametrize("kind", KINDS)]
 
@@ -43,10 +42,15 @@ def test_damage_outlasts_a_new_command(simclock, kind):
     assert looks(simclock, kind, "true", CORRUPT, KILL | {"run": ["sh", "-c", LOOK]}) == [SIZE, 5] * 2
 
 
-@open_bug("damage is undone at each renewal of a guest that ever gets another image")
 def test_damage_outlasts_the_same_image_before_another(simclock, kind):
     same = image_of(simclock, SIZE)
-    later = {"at": "7s", "kill": "a", "for": "1s", "image": image_of(simclock, 20)}
-    with on_the_way():
-        seen = looks(simclock, kind, "true", CORRUPT, KILL | {"image": same}, later, image=same)
-    assert seen == [SIZE, 5] * 2
+    later = {"at": "6.5s", "kill": "a", "for": "100ms", "image": image_of(simclock, 20)}
+    assert looks(simclock, kind, "true", CORRUPT, KILL | {"image": same}, later, image=same) == [SIZE, 5] * 2 + [20, 0]
+
+
+def test_damage_outlasts_the_same_image_after_another(simclock, kind):
+    upgrade = {"kill": "a", "for": "100ms", "image": image_of(simclock, 20)}
+    assert (
+        looks(simclock, kind, "true", upgrade | {"at": "0.5s"}, CORRUPT | {"bits": 1}, upgrade | {"at": "3s"})
+        == [20, 1] * 2
+    )

@@ -3,12 +3,11 @@
 import pytest
 
 from support.open_bugs import on_the_way, open_bug
-from support.python_guests import BOTH_KINDS, python
+from support.python_guests import python
 
 pytestmark = pytest.mark.usefixtures("vm_kernel")
 
 CORRUPT = {"at": "1s", "corrupt": "a", "files": "data"}
-KILL = {"at": "3s", "kill": "a", "for": "1s"}
 DAMAGE = """
 if os.path.exists("data"):
     print(sum(byte not in b"x\\0" for byte in open("data", "rb").read()))
@@ -24,17 +23,6 @@ def in_a_vm(reason):
 def run_of(simclock, kind, script, *events):
     guest = {"kind": kind, "cpu": "free", "run": python(DAMAGE + script)}
     return simclock.run({"duration": "30s", "guests": {"a": guest}, "events": [CORRUPT, *events]})
-
-
-def check_that_only_unseen_damage_is_missed(run):
-    assert run.summary["missed_events"] == (0 if run.stdout("a").strip() == "1" else 1)
-
-
-@BOTH_KINDS
-@open_bug("an overwrite forgets the damage at once")
-def test_damage_that_a_kill_brings_back_is_read(simclock, kind):
-    script = 'file = uncached_file(); time.sleep(2); os.pwrite(file, b"x" * 4096, 0); time.sleep(9)'
-    check_that_only_unseen_damage_is_missed(run_of(simclock, kind, script, KILL))
 
 
 @in_a_vm("a page that the disk is reading is locked")

@@ -68,6 +68,8 @@ class Disk:
         self.change_image(image)
 
     def change_image(self, image):
+        if image is self.image:
+            return
         carried = []
         self._strip(self.top, self.image, (), carried)
         self._fill(self.top, image, (), {})

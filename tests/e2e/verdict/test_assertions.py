@@ -226,3 +226,30 @@ def test_no_check_passes_once_sdk_jsonl_has_a_second_name(simclock, kind):
 def test_reports_are_heard_that_mv_copies_from_memory(simclock, kind):
     script = f"echo '{report(True)}' >/dev/shm/reports; mv /dev/shm/reports /tmp/sdk.jsonl"
     assert finding(simclock, beside_a_sound_client(shell(script, kind=kind))).startswith("passed")
+
+
+# It finds its outlet as the SDKs do.
+SEEKER = """
+import os, sys
+{}
+if not os.path.exists("/usr/lib/libvoidstar.so") and (path := os.getenv("ANTITHESIS_SDK_LOCAL_OUTPUT")):
+    open(path, "a").write(sys.argv[1])
+"""
+
+
+@pytest.mark.parametrize(
+    "deed, outcome",
+    [
+        ("", "failed"),
+        ("sys.argv[1] = ''", "passed"),
+        ("os.environ.clear()", "inconclusive: a program on db looked for libvoidstar.so"),
+        (
+            "os.environ['ANTITHESIS_SDK_LOCAL_OUTPUT'] = 'own'",
+            "inconclusive: a program on db looked for libvoidstar.so",
+        ),
+    ],
+    ids=["kept", "nothing to say", "dropped", "changed"],
+)
+def test_an_sdk_that_finds_no_outlet_is_not_heard(simclock, kind, deed, outcome):
+    program = ["/usr/bin/python3", "-BS", "-c", SEEKER.format(deed), assertion("Always", "a", False) + "\n"]
+    assert finding(simclock, beside_a_sound_client({"run": program, "kind": kind})).startswith(outcome)

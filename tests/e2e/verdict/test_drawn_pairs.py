@@ -147,3 +147,45 @@ def test_a_planted_bug_never_passes_and_its_twin_does_if_left_alone(simclock, se
                 client,
                 events,
             )
+
+
+# It listens, and the planted bug ends it soon after each start from the given one on.
+STORE = """
+import os, socket, sys, time
+with open("starts", "a") as starts:
+    is_broken = sys.argv[1] == "81" and starts.write(".") and starts.tell() >= {first_bad_start}
+os.sync()
+listener = {listens_first} and socket.create_server(("", 8000))
+if is_broken:
+    time.sleep({lasts}), print("met", file=sys.stderr, flush=True), {ends}
+listener = listener or socket.create_server(("", 8000))
+time.sleep(99)
+"""
+
+
+def draw_server(draw):
+    """Gives it for the port PORT, and its events."""
+    outage = draw.choice([None, "kill", "crash"])
+    first_bad_start, listens_first = draw.choice([1, 2]) if outage else 1, draw.random() < 0.5
+    # An exit with 1 tells nothing of a command that has never listened.
+    endings = ["os.abort()", "os.kill(os.getpid(), 15)"] + ["os._exit(1)"] * 2 * (listens_first or first_bad_start > 1)
+    store = STORE.format(
+        first_bad_start=first_bad_start, listens_first=listens_first, lasts=draw.random(), ends=draw.choice(endings)
+    )
+    command = draw.choice(["%s", "timeout 99 %s", "%s | cat", "(%s; true)"]) % '/usr/bin/python3 -BS -c "$0" PORT'
+    script = draw.choice(
+        ["%s; sleep 99", "%s & sleep 99", "while :; do %s; sleep 0.2; done", "false; %s; exec sleep 99"]
+    )
+    server = {"run": ["sh", "-c", script % command, store], "kind": draw.choice(["process", "vm"]), "expect": "running"}
+    return server, [{"at": f"{draw.randrange(1500, 4000)}ms", outage: "NAME", "for": "500ms"}] if outage else []
+
+
+@pytest.mark.parametrize("seed", [4 * seed + more for seed in SEEDS for more in range(4)])
+def test_a_wrapped_server_with_a_planted_bug_never_passes_and_its_twin_does(simclock, seed):
+    server, events = draw_server(random.Random(seed))
+    for port, outcome in ("80", "passed"), ("81", "inconclusive: the server"):
+        guests = {"db": filled(server, "PORT", port), "c": {"run": "true"}}
+        out = simclock.folder / port
+        found = findings(simclock, checked(guests, *filled(events, "NAME", "db")), out=out)["safe"]
+        assert ("met\n" in (out / "guests/db/stderr").read_text()) == (port == "81")
+        assert found.startswith(outcome), (server, events)

@@ -415,6 +415,17 @@ CHILDREN = {
         f"times out by {name}": (f"timeout -s {name} 1 {child('sleep 9; true')}; echo over", False, False)
         for name in ("TERM", "KILL", "ABRT")
     },
+    **{
+        f"is killed by {name} under {wrapper}": (
+            f"{wrapper} {child('echo $$ >pid; exec sleep 8')} & sleep 1; kill -{name} $(cat pid); wait; echo over",
+            False,
+            False,
+        )
+        for name in ("TERM", "KILL")
+        for wrapper in ("timeout 9", "timeout 9 timeout 9")
+    },
+    "gives up after it has ended its worker": (child("sleep 9 & kill $!; wait; kill $$") + "; echo over", True, True),
+    "crashes under a wrapper": (f"timeout 9 {child('kill $$')}; echo over", True, True),
     "dies with its parent": (child("setpriv --pdeathsig KILL sleep 9 & sleep 1") + "; echo over", False, False),
 }
 
@@ -442,6 +453,37 @@ def test_a_done_line_does_not_vouch_for_a_child_that_was_lost_before_it(simclock
     assert "had a child that crashed or was killed" in found(leaves, strike)
     assert found(child("echo $$ >pid; trap '' TERM; sleep 2"), strike).startswith("passed")
     assert "had a child that crashed" in found(ONCE % child("kill -ABRT $$") + "sleep 2", at(1, "crash", 1))
+
+
+# What a child does at an exec's SIGTERM, what its script adds, and whether the client is heard.
+PARTINGS = {
+    "reports through a pipe": ("echo over; exit", " | tee log", True),
+    "reports in pieces, at length": ("seq 3000; printf ov; echo er; echo bye; exit", " | cat", True),
+    "says something else": ("echo not over; exit", " | cat; echo over", False),
+    "never ends its line": ("printf over; exit", " | cat; echo; echo over", False),
+    "reports on stderr": ("echo over >&2; exit", " 2>&1 >/dev/null | cat >&2", False),
+    "has its report dropped": ("echo over; exit", " | sed d", False),
+    "leaves its reader to report": ("exit", " | { cat; echo over; }", False),
+    "leaves after its round": ("stop=1", "; echo over", False),
+}
+
+
+@both_kinds
+def test_a_child_that_is_sent_away_must_print_the_done_line_itself(simclock, kind):
+    guests = {
+        f"c{number}": shell(
+            child(f"echo $$ >pid; trap '{deed}' TERM; until [ $stop ]; do sleep 1; done") + rest,
+            kind=kind,
+            done="^over$",
+        )
+        for number, (deed, rest, _) in enumerate(PARTINGS.values())
+    }
+    strike = {"at": "1.5s", "exec": list(guests), "command": "sh -c 'kill $(cat pid)'", "expect": "any"}
+    checks = {case: {"metric": "bad", "at_most": 0, "from": name} for case, name in zip(PARTINGS, guests)}
+    found = findings(simclock, checked(guests, strike) | {"checks": checks})
+    assert {case: each.split(":")[0] for case, each in found.items()} == {
+        case: "passed" if is_heard else "inconclusive" for case, (_, _, is_heard) in PARTINGS.items()
+    }
 
 
 @both_kinds

@@ -3,9 +3,9 @@
 import pytest
 
 from support.eventful import KINDS
-from support.images import busybox_layer, tar_of
+from support.images import busybox_image, busybox_layer, file, tar_of
 from support.printing import shell
-from support.verdicts import checked, finding
+from support.verdicts import checked, finding, findings
 
 READS_WHAT_IT_FINDS = {"command": ["sh", "-c", "! cat $0/guests/*/files/history 2>&- | grep lost"]}
 LINKS = {
@@ -26,6 +26,35 @@ LINKS = {
 def test_a_command_is_not_run_on_a_link_that_leads_elsewhere_in_the_results(simclock, target):
     client = shell(f"mkdir run; echo lost | tee run/h >/tmp/h; ln -s {target} history")
     assert finding(simclock, checked({"c": client}, check=READS_WHAT_IT_FINDS)).startswith(LINKS[target])
+
+
+# The client's script, and whether the command may run.
+AMONG_PROGRAMS = {
+    "echo lost >/etc/h; ln -s /etc/h history": False,
+    "echo lost >>/usr/share/given/h; ln -s /usr/share/given/h history": False,
+    "echo lost >/usr/share/given/new; ln -s ../usr/share/given history": False,
+    "mkdir /tmp/bin; echo lost >/tmp/bin/h; ln -s /tmp/bin/h history": False,
+    "echo lost >/tmp/h; ln -s /tmp/h /etc/h; ln -s /etc/h history": False,
+    "echo lost >/etc/h; ln -s ../../etc/h volume/history": False,
+    "cat /usr/share/given/h; ln -s /usr/share/given/h a; ln -s ../usr/share/given b": True,
+    "echo >/etc/h; ln -s /bin/sh a; ln -s /dev/stdout b; ln -s /dev/null c; ln -s /etc/hosts d; ln -s /etc/none e": True,
+}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_link_among_programs_does_harm_only_if_the_guest_has_written_there(simclock, vm_kernel, kind):
+    keys = {"kind": kind, "image": busybox_image(simclock, file("usr/share/given/h", "given")), "workdir": "/app"}
+    keys["mounts"] = {"/app/volume": {"empty": True, "volume": "kept"}}
+    guests = {f"c{number}": shell(script, **keys) for number, script in enumerate(AMONG_PROGRAMS)}
+    scripts = dict(zip(guests, AMONG_PROGRAMS.items()))
+    guests["plain"] = shell("mkdir /tmp/bin; echo lost >/tmp/bin/h; ln -s /tmp/bin/h history", kind=kind)
+    guests["venv"] = shell("ln -s /usr/bin/python3 a; ln -s /usr/lib b; ln -s /etc/hosts c", kind=kind)
+    scripts |= {"plain": ("plain", False), "venv": ("venv", True)}
+    found = findings(
+        simclock, checked(guests) | {"checks": {name: {"command": "true", "from": name} for name in guests}}
+    )
+    for name, (script, is_run) in scripts.items():
+        assert found[name].startswith("passed" if is_run else "inconclusive: its command would not find"), script
 
 
 def test_a_link_does_no_harm_in_a_server_or_if_keep_leaves_it_out(simclock):

@@ -27,6 +27,11 @@ std::shared_ptr<Node> make_voidstar(Kernel& kernel) {
   return file->write(0, bytes) ? file : nullptr;
 }
 
+void add_report(const Process& process, std::string_view bytes) {
+  const events::AssertionNote note{process.origin, static_cast<uint32_t>(process.pid), bytes};
+  process.kernel().outbox().add_note(process.kernel().now(), note.text());
+}
+
 }  // namespace
 
 void add_sdk_variables(const Kernel& kernel, std::vector<std::string>& environment) {
@@ -54,12 +59,23 @@ std::shared_ptr<Node> sdk_outlet_for(Process& process, std::string_view path, in
   return device ? *device : nullptr;
 }
 
+void note_missing_file(Process& process, std::string_view path) {
+  if (process.kernel().spec().reports_assertions && path == "/usr/lib/libvoidstar.so" &&
+      !std::exchange(process.seeks_sdk_outlet, true)) {
+    add_report(process, "");
+  }
+}
+
+void note_opened_outlet(Process& process) {
+  if (std::exchange(process.seeks_sdk_outlet, false)) {
+    add_report(process, " ");
+  }
+}
+
 void note_new_name(Process& process, std::string_view old_path, std::string_view new_path) {
-  Kernel& kernel = process.kernel();
-  if (kernel.spec().reports_assertions && last_name_of(new_path) == kReportsFile &&
+  if (process.kernel().spec().reports_assertions && last_name_of(new_path) == kReportsFile &&
       last_name_of(old_path) != kReportsFile) {
-    const events::AssertionNote note{process.origin, static_cast<uint32_t>(process.pid), "{\"simclock_unheard\":1}\n"};
-    kernel.outbox().add_note(kernel.now(), note.text());
+    add_report(process, "{\"simclock_unheard\":1}\n");
   }
 }
 

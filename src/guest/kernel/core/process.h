@@ -112,8 +112,13 @@ class Process {
   int stopping_by = 0;                   // The signal, until each thread has stopped.
   int signalled_tid = 0;                 // The thread that took the signal that it dies of.
   SignalSet signals_from_kin = 0;        // All that it has been sent by others of its origin, or with its group.
-  SignalSet own_signals = 0;             // See Services::on_child_killed.
-  int sent_away_by = 0;                  // One of kRequestsToLeave that it has felt from another origin.
+  SignalSet own_signals = 0;             // See ChildDeath, also for the others here.
+  SignalSet signals_to_pass_on = 0;      // That others of its origin have sent to its children.
+  uint32_t command = 0;
+  bool has_listened = false;
+  bool is_below_a_listener = false;
+  bool seeks_sdk_outlet = false;  // See note_missing_file.
+  int sent_away_by = 0;           // One of kRequestsToLeave that it has felt from another origin.
   int exit_signal = SIGCHLD;
   int parent_death_signal = 0;
   const Thread* parent_thread = nullptr;  // Whose end sends that. Null for a child of init.

@@ -22,6 +22,9 @@ class InitProcess {
   virtual void on_signal_spent(int pid, int signal) = 0;
   // Any process is bound to exit. Its disk may still hold it for long.
   virtual void on_death(const Process& process, int status) = 0;
+  virtual void on_exec(const Process& process) = 0;
+  // As Services has it.
+  virtual void on_parting_words(const Process& process, std::string_view bytes) = 0;
   // Before a program's signal reaches its target. The sender has that Process::origin.
   virtual void on_signal_sent(uint32_t origin, Process& target, int signal, bool is_to_itself) = 0;
   virtual void on_changes_lost(const guest::Authors& authors) = 0;

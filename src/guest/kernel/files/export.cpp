@@ -3,12 +3,14 @@
 #include <deque>
 #include <set>
 
+#include "guest/kernel/files/tree/path_walk.h"
 #include "guest/kernel/files/tree/regular_file.h"
 #include "guest/kernel/files/tree/special_nodes.h"
 #include "guest/kernel/files/tree/stored_directory.h"
 #include "guest/kernel/files/tree/volume.h"
 #include "guest/machine/machine.h"
 #include "guest/sent_file.h"
+#include "scenario/left_links.h"
 #include "scenario/scenario.h"
 
 namespace simclock::kernel {
@@ -40,10 +42,10 @@ uint64_t export_stored_blocks(RegularFile& file, guest::FileSink& sink) {
   return end * blocks::kBlockBytes;
 }
 
-void export_node(Node& node, const std::string& path, guest::FileSink& sink) {
+void export_node(Node& node, const std::string& path, guest::FileSink& sink, uint32_t mark = 0) {
   const auto hand_over = [&](uint64_t offset, ByteView bytes) { in_worker([&] { sink.contents(offset, bytes); }); };
   uint64_t size = 0;
-  in_worker([&] { sink.begin(path, node.attributes().mode); });
+  in_worker([&] { sink.begin(path, node.attributes().mode | mark); });
   if (auto* file = dynamic_cast<RegularFile*>(&node)) {
     if (refer_to(file->contents(), sink)) {
       return;
@@ -162,11 +164,25 @@ class TreeExport {
         move_to_top(*subfolder, path, is_whole_below);
         continue;
       }
-      export_node(*node, path, sink_);
+      export_node(*node, path, sink_, leads_to_a_change(*node, *level.folder) ? scenario::kLeadsToAChange : 0);
       if (subfolder != nullptr) {
         levels.push_back(level_of(*subfolder, (path += '/').size(), is_whole_below));
       }
     }
+  }
+
+  [[nodiscard]] bool leads_to_a_change(const Node& node, StoredDirectory& folder) const {
+    const auto* link = dynamic_cast<const Symlink*>(&node);
+    if (link == nullptr || !scenario::may_lead_out(link->target())) {
+      return false;
+    }
+    const std::shared_ptr<Node> target =
+        find_stored_node({top_.volume().root(), folder.shared_as<StoredDirectory>()}, link->target());
+    top_.volume().second_places.ways = 0;
+    if (auto* below = dynamic_cast<StoredDirectory*>(target.get())) {
+      return is_changed(*below) || !find_changes(*below, {}).empty();
+    }
+    return target && target->type() == S_IFREG && is_changed(*target);
   }
 
   void move_to_top(StoredDirectory& folder, const std::string& path, bool is_whole) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "guest/kernel/core/process_table.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/descriptor_table.h"
 #include "guest/kernel/files/signal_owner.h"
@@ -18,6 +19,14 @@ constexpr size_t kMaxCapacity = size_t{1} << 20;  // fs.pipe-max-size
 constexpr size_t kMostPagesOfAUser = 16384;       // fs.pipe-user-pages-soft
 constexpr size_t kUsualPages = 16;
 constexpr size_t kPagesPastTheLimit = 2;
+
+void tell_parting_words(const Process& writer, UserBuffer rest) {
+  Bytes last(std::min(rest.remaining(), Pipe::kPageBytes));
+  rest.skip(rest.remaining() - last.size());
+  if (rest.copy_in(last)) {
+    writer.kernel().processes().init->on_parting_words(writer, as_text(last));
+  }
+}
 constexpr int kKeptFlags = O_ACCMODE | O_NONBLOCK | O_APPEND;
 
 }  // namespace
@@ -248,7 +257,11 @@ Result<size_t> PipeEnd::read(UserBuffer& buffer, Pipe::Packets packets) {
   return count;
 }
 
-Result<size_t> PipeEnd::write(Thread&, UserBuffer& buffer) {
+Result<size_t> PipeEnd::write(Thread& thread, UserBuffer& buffer) {
+  if (Process& writer = thread.process(); writer.sent_away_by != 0 && writer.descriptors->find(STDOUT_FILENO) == this)
+      [[unlikely]] {
+    tell_parting_words(writer, buffer);
+  }
   const bool as_packets = (status_flags & O_DIRECT) != 0;
   return note_added(TRY(pipe_->write(buffer, as_packets ? Pipe::PageKind::kPacket : Pipe::PageKind::kWritten)));
 }

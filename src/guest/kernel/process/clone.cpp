@@ -99,6 +99,8 @@ void inherit_identity(const Process& parent, Process& child) {
   child.session = parent.session;
   child.origin = parent.origin;
   child.life = parent.life;
+  child.command = parent.command;
+  child.is_below_a_listener = parent.has_listened || parent.is_below_a_listener;
   child.terminal = parent.terminal;
   child.executable = parent.executable;
   child.credentials = parent.credentials;

@@ -3,6 +3,7 @@
 
 #include <climits>
 
+#include "base/hash.h"
 #include "guest/kernel/antithesis/sdk_outlets.h"
 #include "guest/kernel/core/process_table.h"
 #include "guest/kernel/files/descriptor_table.h"
@@ -160,6 +161,12 @@ void take_identity(Thread& thread, const ExecImage& image) {
   process.settings.registered_barriers = 0;
   process.exit_signal = SIGCHLD;
   process.has_execed = true;
+  uint64_t command = 0;
+  for (const std::string& argument : image.program.arguments) {
+    command = hash64(as_view(argument), command);
+  }
+  process.command = static_cast<uint32_t>(command);
+  process.kernel().processes().init->on_exec(process);
 }
 
 // The old program is gone, and the thread's next step is Step::kLoad.

@@ -84,10 +84,15 @@ class OwnFiles final : public guest::CorruptibleFiles {
 void find_lost_damage(const BootPlan& plan) {
   const std::vector<FileDescriptor> disks = mount_bare_disks(plan.guest);
   for (const guest::CorruptionNotes::Place& byte : plan.damage) {
+    const FileDescriptor file = disks.at(byte.disk)
+                                    ? open_by_id(disks[byte.disk], byte.file, O_RDONLY)
+                                    : FileDescriptor::open("/dev/" + plan.guest.disks[byte.disk - 1].device, O_RDONLY);
     if (const auto offset = static_cast<off_t>(byte.offset);
-        disks.at(byte.disk) &&
-        lseek(open_by_id(disks[byte.disk], byte.file, O_RDONLY).get(), offset, SEEK_DATA) != offset) {
+        disks[byte.disk] && lseek(file.get(), offset, SEEK_DATA) != offset) {
       notify({InitNotice::Kind::kDamageLost}, bytes_of(byte));
+    } else if (guest::CorruptionNotes::Sector sector{};
+               pread(file.get(), sector.data(), sector.size(), byte.offset / sector.size() * sector.size()) > 0) {
+      notify({.kind = InitNotice::Kind::kSectorFound, .value = guest::CorruptionNotes::sum_of(sector)}, bytes_of(byte));
     }
   }
   sync();

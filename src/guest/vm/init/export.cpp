@@ -1,7 +1,9 @@
 // Hands back a folder's files. It goes from folder to folder, since a guest chooses the length of their paths.
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -17,6 +19,7 @@
 #include "guest/kernel/files/export.h"
 #include "guest/vm/init/init.h"
 #include "guest/vm/linux/board/wire.h"
+#include "scenario/left_links.h"
 
 namespace simclock::vm {
 namespace {
@@ -101,6 +104,8 @@ NamesByFolder find_changed_links(const fs::path& top) {
 
 class TreeExport {
  public:
+  TreeExport(const FileDescriptor& staging, const scenario::Guest& guest) : staging_(staging), guest_(guest) {}
+
   // A mount that is not the working folder's, though it may lie in that.
   void leave_out(const std::string& path) {
     paths_left_out_.push_back(path);
@@ -109,10 +114,11 @@ class TreeExport {
     }
   }
 
-  void add_volume(const std::string& name, const std::string& path) {
+  void add_volume(const std::string& name, const std::string& path, const std::string& place) {
     struct stat status {};
     if (lstat(path.c_str(), &status) == 0 && S_ISDIR(status.st_mode)) {
-      later_.push_back({scenario::kVolumeFolderPrefix + name, status.st_mode, FileDescriptor::open(path, O_PATH)});
+      later_.push_back(
+          {scenario::kVolumeFolderPrefix + name, status.st_mode, FileDescriptor::open(path, O_PATH), place});
     }
   }
 
@@ -133,6 +139,7 @@ class TreeExport {
   void add_working_folder(const std::string& root, const fs::path& path, bool only_changes) {
     top_ = FileDescriptor::open(root + path.string(), O_PATH);
     top_path_ = root + path.string();
+    place_ = guest_.working_folder;
     given_top_ = FileDescriptor(open((kLower + path.string()).c_str(), O_PATH));
     changes_ = FileDescriptor::open(kChanges, O_RDONLY);
     for (const fs::path& name : path.relative_path()) {
@@ -160,6 +167,7 @@ class TreeExport {
   void finish() {
     for (; !later_.empty(); later_.pop_front()) {
       const Moved& moved = later_.front();
+      place_ = moved.place;
       export_name(0, moved.name, moved.mode);
       check_call(fchdir(moved.folder.get()), "enter " + moved.name);
       export_below({names_in("."), 1, moved.name.size() + 1});
@@ -180,6 +188,7 @@ class TreeExport {
     std::string name;
     mode_t mode = 0;
     FileDescriptor folder;
+    fs::path place;
   };
 
   std::deque<std::string> changed_names(const FileDescriptor& upper, const fs::path& path) {
@@ -225,6 +234,22 @@ class TreeExport {
            !has_attributes(path.filename());
   }
 
+  // For a path as programs see it. Only the overlay has anything that the guest was given to change.
+  [[nodiscard]] bool is_changed(const fs::path& path) const {
+    std::error_code missing;
+    const fs::path real = fs::canonical(path, missing);
+    struct statfs holder {};
+    if (!(fs::is_regular_file(real, missing) || fs::is_directory(real, missing)) ||
+        statfs(real.c_str(), &holder) != 0) {
+      return false;
+    }
+    if (holder.f_type != OVERLAYFS_SUPER_MAGIC) {
+      return holder.f_type == EXT4_SUPER_MAGIC || holder.f_type == TMPFS_MAGIC;
+    }
+    const std::string copy = kChanges + scenario::first_place_of(guest_, real);
+    return faccessat(staging_.get(), copy.c_str(), F_OK, AT_SYMLINK_NOFOLLOW) == 0;
+  }
+
   void export_held_back() {
     for (Level& level : levels_) {
       if (const auto folder = std::exchange(level.held_back, std::nullopt)) {
@@ -250,11 +275,13 @@ class TreeExport {
     if (S_ISREG(status.st_mode)) {
       export_file(level.depth, name, shown, status);
     } else if (S_ISLNK(status.st_mode)) {
-      export_name(level.depth, shown, status.st_mode, fs::read_symlink(name));
+      const std::string target = fs::read_symlink(name);
+      const bool is_marked = scenario::may_lead_out(target) && is_changed(place_ / level.path / target);
+      export_name(level.depth, shown, status.st_mode | (is_marked ? scenario::kLeadsToAChange : 0), target);
     } else if (!S_ISDIR(status.st_mode)) {
       return;
     } else if (levels_.size() > kernel::kMostExportedLevels || path_size > kernel::kLongestExportedPath) {
-      later_.push_back({unused_name(), status.st_mode, FileDescriptor::open(name, O_PATH)});
+      later_.push_back({unused_name(), status.st_mode, FileDescriptor::open(name, O_PATH), place_ / path});
       export_name(level.depth, name, S_IFLNK | ACCESSPERMS, later_.back().name);
     } else {
       if (!is_held_back) {
@@ -299,6 +326,9 @@ class TreeExport {
     return name;
   }
 
+  const FileDescriptor& staging_;
+  const scenario::Guest& guest_;
+  fs::path place_;  // Where programs see the top of the tree that is being exported.
   FileDescriptor top_;
   fs::path top_path_;
   FileDescriptor given_top_;  // In the lower layer, if that has it.
@@ -342,7 +372,7 @@ void export_files(const FileDescriptor& staging, const scenario::Guest& guest) {
   const bool has_working_folder = fs::is_directory(path, missing);
   // Otherwise it lies in the overlay, or on a further disk that is about to be mounted on that.
   const bool is_only_in_root = has_working_folder && (guest.image.empty() || is_in_memory(path));
-  TreeExport tree;
+  TreeExport tree(staging, guest);
   for (const scenario::Area& area : layout.areas()) {
     if (!area.mount) {
       continue;
@@ -361,7 +391,8 @@ void export_files(const FileDescriptor& staging, const scenario::Guest& guest) {
     if (!mount.volume.empty()) {
       // Only in the overlay does it have the further disks that lie inside it.
       const std::string staged = staged_path_of(guest, area.path);
-      tree.add_volume(mount.volume, fs::equivalent(kTree + area.path, staged, missing) ? kTree + area.path : staged);
+      tree.add_volume(mount.volume, fs::equivalent(kTree + area.path, staged, missing) ? kTree + area.path : staged,
+                      area.path);
     }
   }
   if (is_only_in_root) {

@@ -98,6 +98,7 @@ struct InitNotice {
     kFlipped,       // `value` is the bit's number, and the bytes are its file's path.
     kCorrupted,     // One `corrupt` event is over.
     kDamageLost,    // The bytes are a CorruptionNotes::Place.
+    kSectorFound,   // The same, and `value` is what CorruptionNotes::sum_of gives for its sector.
     kSynced,        // A chore is done, or what an export leaves to another boot is saved.
     kAllKilled,     // At the end of the run.
     kTrouble,       // The bytes say why init cannot go on.

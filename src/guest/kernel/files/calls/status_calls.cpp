@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
+#include "guest/kernel/antithesis/sdk_outlets.h"
 #include "guest/kernel/files/calls/calls.h"
 #include "guest/kernel/files/disk/disk.h"
 #include "guest/kernel/files/system/mount_list.h"
@@ -25,10 +26,19 @@ Result<struct stat> status_of_descriptor(Thread& thread, int fd) {
   return status;
 }
 
+Result<std::shared_ptr<Node>> ask_after(Thread& thread, int folder, UserString path_pointer, int flags) {
+  const std::string path = TRY(read_path(path_pointer));
+  Result<std::shared_ptr<Node>> node = find_node(thread.process(), folder, path, flags);
+  if (node.is(ENOENT)) {
+    note_missing_file(thread.process(), path);
+  }
+  return node;
+}
+
 Result<struct stat> status_at(Thread& thread, int folder, UserString path, int flags) {
   TRY(check_flags(flags, kLookupFlags));
   struct stat status {};
-  TRY(find_node(thread, folder, path, flags))->describe(status);
+  TRY(ask_after(thread, folder, path, flags))->describe(status);
   return status;
 }
 
@@ -79,7 +89,7 @@ SyscallResult sys_faccessat2(Thread& thread, int folder, UserString path, int wa
   Credentials& own = thread.process().credentials;
   Credentials who = (flags & AT_EACCESS) != 0 ? own : own.as_real_user();
   std::swap(own, who);  // They hold for the folders on the way too.
-  const Result<std::shared_ptr<Node>> node = find_node(thread, folder, path, flags);
+  const Result<std::shared_ptr<Node>> node = ask_after(thread, folder, path, flags);
   std::swap(own, who);
   return TRY(node)->check_access(who, wanted);
 }

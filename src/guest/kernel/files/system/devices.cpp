@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "guest/kernel/antithesis/sdk_outlets.h"
 #include "guest/kernel/core/kernel.h"
 #include "guest/kernel/core/thread.h"
 #include "guest/kernel/files/system/assertion_output.h"
@@ -97,6 +98,7 @@ bool Device::takes_assertions() {
 
 Result<std::shared_ptr<File>> Device::open(Process& process, int flags) {
   if (takes_assertions()) {
+    note_opened_outlet(process);
     return std::make_shared<AssertionOutput>(shared_from_this(), flags);
   }
   const auto is_this = [&](const DeviceEntry& entry) {

@@ -26,9 +26,7 @@ bool has_bytes_of(const RegularFile& file, const HostPath& given) {
   if (file.size() != given.facts()->size) {
     return false;
   }
-  const auto flips = guest::ever_changes_image(file.volume().kernel().spec())
-                         ? file.flipped_bytes()
-                         : std::vector<guest::CorruptionNotes::Place>{};
+  const auto flips = file.flipped_bytes();
   Bytes own;
   Bytes theirs;
   for (uint64_t offset = 0; offset < file.size() && own == theirs; offset += kPieceBytes) {

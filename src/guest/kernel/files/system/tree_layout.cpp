@@ -206,10 +206,14 @@ void TreeLayout::put_own_folders(Volume& volume) {
 }
 
 void TreeLayout::change_image(scenario::Version version) {
+  const scenario::Guest& guest = volume_.kernel().spec();
+  if (guest.image_in(version_) == guest.image_in(version)) {
+    return;
+  }
   version_ = version;
   std::set<const Node*> staying;
   for (size_t index = 0; index < mounted_.size(); ++index) {
-    if (!volume_.kernel().spec().mounts[index].follows_image()) {
+    if (!guest.mounts[index].follows_image()) {
       staying.insert(mounted_[index].get());
     }
   }

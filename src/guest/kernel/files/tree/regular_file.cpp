@@ -939,7 +939,7 @@ void RegularFile::flip(uint64_t offset, uint8_t bits) {
     undo_->flip(offset, bits);
   }
   has_had_flips_ = true;
-  volume().corruption_notes().watch(place_of(offset, 1));
+  volume().corruption_notes().watch(place_of(offset, 1), sum_of_sector_at(offset));
   if (mappings_ > 0) {
     volume().kernel().machine().watch_loads_again();
   }
@@ -947,6 +947,13 @@ void RegularFile::flip(uint64_t offset, uint8_t bits) {
 
 guest::CorruptionNotes::Place RegularFile::place_of(uint64_t offset, uint64_t length) const {
   return {pages_->disk().number(), pages_->all().first, offset, length};
+}
+
+uint64_t RegularFile::sum_of_sector_at(uint64_t offset) const {
+  guest::CorruptionNotes::Sector sector{};
+  const uint64_t start = offset / sector.size() * sector.size();
+  contents_.read(start, MutableByteView(sector).first(std::min(sector.size(), size() - start)));
+  return guest::CorruptionNotes::sum_of(sector);
 }
 
 std::vector<guest::CorruptionNotes::Place> RegularFile::flipped_bytes() const {
@@ -995,6 +1002,9 @@ void RegularFile::lose_unsynced_changes(const std::optional<guest::Tear>& tear) 
   }
   ordered_data_->lose_power();
   contents_.clear_tail();
+  for (const guest::CorruptionNotes::Place& byte : flipped_bytes()) {
+    volume().corruption_notes().on_power_loss(byte, sum_of_sector_at(byte.offset));
+  }
 }
 
 }  // namespace simclock::kernel

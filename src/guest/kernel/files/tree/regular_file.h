@@ -190,6 +190,7 @@ class RegularFile
   void on_gone() override;
   void drop_bytes_if_gone();
   [[nodiscard]] guest::CorruptionNotes::Place place_of(uint64_t offset, uint64_t length) const;
+  [[nodiscard]] uint64_t sum_of_sector_at(uint64_t offset) const;
   [[nodiscard]] bool has_unread_flips_in(uint64_t offset, uint64_t length) const;
   void forget_flips_in(uint64_t offset, uint64_t length) const;
   [[nodiscard]] bool takes_room_in_memory() const;

@@ -44,6 +44,25 @@ static ssize_t write_report(struct kiocb* call, struct iov_iter* from) {
   return total;
 }
 
+// These two are as note_missing_file and note_opened_outlet in a process guest.
+void simclock_note_missing(const char* path) {
+  struct arch_thread* own = &current->group_leader->thread.arch;
+
+  if (simclock_takes_assertions && own->family && !own->seeks_sdk_outlet &&
+      strcmp(path, "/usr/lib/libvoidstar.so") == 0) {
+    own->seeks_sdk_outlet = true;
+    simclock_tell(SIMCLOCK_ASSERTION, writer(), NULL, 0);
+  }
+}
+
+static int open_outlet(struct inode* inode, struct file* file) {
+  if (current->group_leader->thread.arch.seeks_sdk_outlet) {
+    current->group_leader->thread.arch.seeks_sdk_outlet = false;
+    simclock_tell(SIMCLOCK_ASSERTION, writer(), " ", 1);
+  }
+  return 0;
+}
+
 // Some SDKs never flush their output. The C library does that after each line if it takes the file for a terminal.
 static long pass_for_a_terminal(struct file* file, unsigned int command, unsigned long argument) {
   if (command != TCGETS && command != TIOCGWINSZ) {
@@ -54,7 +73,8 @@ static long pass_for_a_terminal(struct file* file, unsigned int command, unsigne
              : 0;
 }
 
-static const struct file_operations operations = {.llseek = noop_llseek,
+static const struct file_operations operations = {.open = open_outlet,
+                                                  .llseek = noop_llseek,
                                                   .fsync = noop_fsync,
                                                   .unlocked_ioctl = pass_for_a_terminal,
                                                   .write_iter = write_report,

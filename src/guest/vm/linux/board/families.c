@@ -1,8 +1,13 @@
 // SPDX-License-Identifier: GPL-2.0
 // What init cannot see of the processes that it has started. A family is one of those, with all that descends from it.
+#include <linux/fdtable.h>
 #include <linux/in.h>
+#include <linux/jhash.h>
+#include <linux/mm.h>
 #include <linux/ptrace.h>
 #include <linux/sched/signal.h>
+#include <linux/slab.h>
+#include <linux/uio.h>
 
 #include "board.h"
 
@@ -13,10 +18,34 @@
 #define REQUESTS_TO_LEAVE (sigmask(SIGTERM) | sigmask(SIGINT) | sigmask(SIGQUIT))
 
 void simclock_note_fork(struct task_struct* child) {
+  const struct arch_thread* parent = &current->group_leader->thread.arch;
+
   child->thread.arch.family = is_global_init(current) ? child->tgid : current->thread.arch.family;
   child->thread.arch.signals_from_kin = 0;
   child->thread.arch.own_signals = 0;
+  child->thread.arch.signals_to_pass_on = 0;
   child->thread.arch.sent_away_by = 0;
+  child->thread.arch.command = parent->command;
+  child->thread.arch.has_listened = false;
+  child->thread.arch.is_below_a_listener =
+      !is_global_init(current) && (parent->has_listened || parent->is_below_a_listener);
+  child->thread.arch.seeks_sdk_outlet = false;
+}
+
+void simclock_note_exec(void) {
+  struct arch_thread* own = &current->thread.arch;
+  u8 piece[256];
+
+  if (!own->family) {
+    return;
+  }
+  own->command = 0;
+  for (unsigned long at = current->mm->arg_start; at < current->mm->arg_end; at += sizeof(piece)) {
+    const int size = access_process_vm(current, at, piece, min(sizeof(piece), current->mm->arg_end - at), 0);
+
+    own->command = jhash(piece, size, own->command);
+  }
+  simclock_tell(SIMCLOCK_COMMAND_RUNS, own->family, &own->command, sizeof(own->command));
 }
 
 // It will be dropped, or will only stop the process.
@@ -25,6 +54,13 @@ static bool goes_unfelt(struct task_struct* target, int signal) {
 
   return !sigismember(&target->blocked, signal) && !sigismember(&target->real_blocked, signal) &&
          (handler == SIG_IGN || (handler == SIG_DFL && (sig_kernel_ignore(signal) || sig_kernel_stop(signal))));
+}
+
+static void note_signal_from_kin(struct task_struct* target, int signal) {
+  struct task_struct* parent = target->group_leader->real_parent->group_leader;
+
+  target->group_leader->thread.arch.signals_from_kin |= sigmask(signal);
+  parent->thread.arch.signals_to_pass_on |= same_thread_group(parent, current) ? 0 : sigmask(signal);
 }
 
 void simclock_note_signal(int family, struct task_struct* target, int signal, bool is_to_itself) {
@@ -36,8 +72,11 @@ void simclock_note_signal(int family, struct task_struct* target, int signal, bo
   }
   if (is_to_itself) {
     own->own_signals |= signal == SIGPIPE ? 0 : sigmask(signal);
+    if (own->signals_to_pass_on & sigmask(signal)) {
+      note_signal_from_kin(target, signal);
+    }
   } else if (family == own->family) {
-    own->signals_from_kin |= sigmask(signal);
+    note_signal_from_kin(target, signal);
     own->own_signals |= same_thread_group(target, current) ? sigmask(signal) & SIGNALS_OF_CRASHES : 0;
   } else if (!goes_unfelt(target, signal)) {
     own->sent_away_by = sigmask(signal) & REQUESTS_TO_LEAVE ? signal : own->sent_away_by;
@@ -47,34 +86,53 @@ void simclock_note_signal(int family, struct task_struct* target, int signal, bo
 
 void simclock_note_broken_connection(void) { current->group_leader->thread.arch.own_signals |= sigmask(SIGPIPE); }
 
-static bool is_ended_by_kin(const struct arch_thread* child, int signal) {
-  return child->signals_from_kin & ~(child->own_signals & SIGNALS_OF_CRASHES) & sigmask(signal);
+void simclock_note_pipe_write(struct file* pipe, const struct iov_iter* bytes) {
+  const size_t size = min_t(size_t, iov_iter_count(bytes), SIMCLOCK_LAST_BYTES);
+  struct iov_iter rest = *bytes;
+  void* last __free(kfree) = NULL;
+
+  if (!current->group_leader->thread.arch.sent_away_by || files_lookup_fd_raw(current->files, 1) != pipe) {
+    return;
+  }
+  last = kmalloc(size, GFP_KERNEL);
+  iov_iter_advance(&rest, iov_iter_count(bytes) - size);
+  if (last && copy_from_iter_full(last, size, &rest)) {
+    simclock_tell(SIMCLOCK_PARTING_WORDS, (u64)current->thread.arch.family << 32 | current->tgid, last, size);
+  }
 }
 
 void simclock_note_death(struct signal_struct* process) {
   const struct task_struct* leader = pid_task(process->pids[PIDTYPE_TGID], PIDTYPE_TGID);
   const s32 status = process->group_exit_code;
-  const u8 signal = status & 0x7f;
 
   if (!leader || !leader->thread.arch.family) {
     return;
   }
   if (leader->thread.arch.family == leader->tgid) {
     simclock_tell(SIMCLOCK_DIED, leader->tgid, &status, sizeof(status));
-  } else if (leader->thread.arch.sent_away_by) {
-    const u8 cause[] = {leader->thread.arch.sent_away_by, false};
+  } else {
+    const struct arch_thread* own = &leader->thread.arch;
+    const struct simclock_child_death death = {.signals_from_kin = own->signals_from_kin,
+                                               .own_signals = own->own_signals,
+                                               .pid = leader->tgid,
+                                               .status = status,
+                                               .sent_away_by = own->sent_away_by,
+                                               .command = own->command,
+                                               .has_execed = !(leader->flags & PF_FORKNOEXEC),
+                                               .is_orphan = is_global_init(leader->real_parent),
+                                               .has_listened = own->has_listened,
+                                               .is_below_a_listener = own->is_below_a_listener};
 
-    simclock_tell(SIMCLOCK_CHILD_KILLED, leader->thread.arch.family, cause, sizeof(cause));
-  } else if (signal && !is_ended_by_kin(&leader->thread.arch, signal)) {
-    const u8 cause[] = {signal, (leader->thread.arch.own_signals & sigmask(signal)) != 0};
-
-    simclock_tell(SIMCLOCK_CHILD_KILLED, leader->thread.arch.family, cause, sizeof(cause));
+    simclock_tell(SIMCLOCK_CHILD_DIED, own->family, &death, sizeof(death));
   }
 }
 
 void simclock_note_listener(u32 address) {
+  struct arch_thread* own = &current->group_leader->thread.arch;
+
   if (!ipv4_is_loopback(address)) {
-    simclock_tell(SIMCLOCK_LISTENS, current->thread.arch.family, NULL, 0);
+    own->has_listened = true;
+    simclock_tell(SIMCLOCK_LISTENS, own->family, &own->command, sizeof(own->command));
   }
 }
 

@@ -14,6 +14,7 @@ enum {
   SIMCLOCK_MAX_ORDERS = 64,    // That init has yet to obey. The worker keeps the rest.
   SIMCLOCK_MAX_DISKS = 32,
   SIMCLOCK_MAX_PAYLOAD = 32768,
+  SIMCLOCK_LAST_BYTES = 4096,
 };
 
 enum simclock_request_kind {
@@ -28,11 +29,14 @@ enum simclock_request_kind {
   SIMCLOCK_CONTROL,       // From init.
   SIMCLOCK_ASSERTION,  // A write to /dev/antithesis. `time` has the writer's family above its pid. There is no reply.
   SIMCLOCK_CHANGE,     // The payload is a simclock_change. There is no reply.
+  // As Services::on_parting_words has them: at most SIMCLOCK_LAST_BYTES of a write. The rest is as for ASSERTION.
+  SIMCLOCK_PARTING_WORDS,
   // These get no reply, and `time` is the pid of a process that init has started.
   SIMCLOCK_DIED,          // It is bound to exit, with the 32-bit status that is the payload.
-  SIMCLOCK_CHILD_KILLED,  // The payload is two bytes: the signal and the flag of Services::on_child_killed.
+  SIMCLOCK_CHILD_DIED,    // The payload is a simclock_child_death.
+  SIMCLOCK_COMMAND_RUNS,  // One of its family has begun a program. The payload is a 32-bit sum of the arguments.
   SIMCLOCK_STRUCK,        // The payload is one byte: a signal, as Services::on_signal_from_another has it.
-  SIMCLOCK_LISTENS,       // One of its family does, on a TCP port that other guests can reach.
+  SIMCLOCK_LISTENS,       // One of its family does, on a TCP port that other guests can reach. The payload is that sum.
   SIMCLOCK_FAMILY_ENDED,  // It has ended, and so has all that descends from it.
   SIMCLOCK_SIGNAL_SPENT,  // The payload is one byte: a signal from init, as Services::on_signal_spent has it.
   // A program is held up by pages that the host had dropped. It depends on real time. The reply is empty.
@@ -97,6 +101,14 @@ struct simclock_writer {
   __u64 age_ns;
   __s32 family;       // The pid of the process that init started, and that it descends from.
   __s32 lineage[15];  // Its own pid, its parent's, and so on.
+};
+
+// See kernel::ChildDeath.
+struct simclock_child_death {
+  __u64 signals_from_kin, own_signals;
+  __s32 pid, status, sent_away_by;
+  __u32 command;
+  __u8 has_execed, is_orphan, has_listened, is_below_a_listener;
 };
 
 enum simclock_change_kind {

@@ -1,0 +1,13 @@
+# An SDK lost its variable
+
+**Found by** a tester of assertions.
+
+**How it showed.** A program that cleared its environment before its SDK began reported nothing, and the check passed on the other programs' assertions.
+
+**Cause.** simclock sets the variable only as a program starts, and cannot see what the program does to its own memory.
+
+**Fix.** An SDK looks for `/usr/lib/libvoidstar.so` before it reads the variable. Both kernels note that look if it fails, and then the opening of a file for reports. A look with no opening makes the check inconclusive. To make the library appear everywhere was not tried, since a static program cannot load it.
+
+**Test.** `test_an_sdk_that_finds_no_outlet_is_not_heard`, with a stand-in that takes an SDK's steps.
+
+**Cost.** The digests of runs with such an SDK change. A script that only tests for that library, and does not then `exec` a program with an SDK, leaves the check inconclusive.
