@@ -17,6 +17,18 @@ std::atomic<CountedStore*> first_counted_store;
 
 uint64_t room_beside(const DiskSpace& disk, uint64_t kept) { return disk.free_bytes - std::min(disk.free_bytes, kept); }
 
+uint64_t bytes_in(const fs::path& folder, nlink_t most_names) {
+  uint64_t bytes = 0;
+  std::error_code error;
+  for (fs::directory_iterator file(folder, error); !error && file != fs::directory_iterator(); file.increment(error)) {
+    if (struct stat status{};
+        lstat(file->path().c_str(), &status) == 0 && (S_ISDIR(status.st_mode) || status.st_nlink <= most_names)) {
+      bytes += S_ISDIR(status.st_mode) ? bytes_in(file->path(), most_names) : status.st_blocks * S_BLKSIZE;
+    }
+  }
+  return bytes;
+}
+
 }  // namespace
 
 DiskSpace disk_space(const fs::path& place) {
@@ -32,17 +44,9 @@ DiskSpace disk_space(const fs::path& place) {
           disk.f_blocks * disk.f_frsize};
 }
 
-uint64_t bytes_taken_by(const fs::path& folder) {
-  uint64_t bytes = 0;
-  std::error_code error;
-  for (fs::directory_iterator file(folder, error); !error && file != fs::directory_iterator(); file.increment(error)) {
-    if (struct stat status{};
-        lstat(file->path().c_str(), &status) == 0 && (S_ISDIR(status.st_mode) || status.st_nlink == 1)) {
-      bytes += S_ISDIR(status.st_mode) ? bytes_taken_by(file->path()) : status.st_blocks * S_BLKSIZE;
-    }
-  }
-  return bytes;
-}
+uint64_t bytes_taken_by(const fs::path& folder) { return bytes_in(folder, 1); }
+
+uint64_t bytes_held_in(const fs::path& folder) { return bytes_in(folder, std::numeric_limits<nlink_t>::max()); }
 
 uint64_t kept_from(RoomFor purpose, uint64_t disk_bytes, uint64_t file_bytes) {
   constexpr uint64_t kKeptShare = 8;

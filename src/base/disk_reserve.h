@@ -44,6 +44,8 @@ struct DiskSpace {
 DiskSpace disk_space(const std::filesystem::path& place);
 // What removing all that is in the folder would free. What goes meanwhile, or cannot be read, counts for nothing.
 uint64_t bytes_taken_by(const std::filesystem::path& folder);
+// The same with the files that have other names too.
+uint64_t bytes_held_in(const std::filesystem::path& folder);
 
 // What must stay free on a disk that has these bytes of guests' files. A disk that other things have nearly filled may
 // still have room for a small run.

@@ -318,6 +318,8 @@ uint64_t Store::bytes_owned_by(GuestId guest) const { return uint64_t{tables_->o
 
 RoomTally& Store::room() const { return tables_->header; }
 
+std::filesystem::path Store::folder() const { return tables_->header.folder.data(); }
+
 uint64_t Store::bytes_on_disk() const { return tables_->header.stored_bytes; }
 
 uint64_t Store::packs_removed() const { return tables_->header.packs_removed; }

@@ -75,6 +75,7 @@ class Store {
   [[nodiscard]] uint64_t bytes_on_disk() const;
   [[nodiscard]] uint64_t packs_removed() const;
   [[nodiscard]] RoomTally& room() const;
+  [[nodiscard]] std::filesystem::path folder() const;
 
   [[nodiscard]] const NameKey& key() const;
   [[nodiscard]] Hints& hints() const;

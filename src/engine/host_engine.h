@@ -239,6 +239,8 @@ class HostEngine {
   ~HostEngine();
   // The links stay open, so that no other host takes this one to be cut off.
   void kill_workers();
+  // Once every worker has finished. Returns a folder that nothing needs any more, or nothing.
+  std::filesystem::path give_up_blocks();
 
   // The workers must stand at the checkpoint that they wrote last. The links close, and no more is said of them.
   void leave_plan();

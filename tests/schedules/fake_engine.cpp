@@ -422,6 +422,7 @@ HostEngine::~HostEngine() {
 }
 
 void HostEngine::kill_workers() { state_->are_alive = false; }
+std::filesystem::path HostEngine::give_up_blocks() { return {}; }
 MemoryAddress HostEngine::memory_address() const { return {}; }
 CoreScheduler HostEngine::core_scheduler() { return {state_->cores, {}}; }
 void HostEngine::expect_state(uint64_t /*memory_bytes*/, const std::function<uint64_t()>& /*spare_bytes*/) {}

@@ -198,6 +198,12 @@ void Copier::shed(const std::vector<Wanted>& files) {
   janitor_.drain();
 }
 
+void Copier::remove_scratch(std::filesystem::path folder) {
+  if (!folder.empty()) {
+    janitor_.post([&store = store_, folder = std::move(folder)](const auto&) { store.remove_scratch(folder); });
+  }
+}
+
 void Copier::await_room_of_old_files() {
   if (matters_beside(store_.scratch_bytes(), disk_space(store_.folder()).free_bytes)) {
     janitor_.drain();

@@ -27,6 +27,8 @@ class Copier {
   void seal_checkpoint(Checkpointed answer);
   // The same for the outcome's files, which are named as the workers left them. It answers with Done.
   void seal_outcome(Outcome outcome);
+  // In the background.
+  void remove_scratch(std::filesystem::path folder);
   // A plan takes the room of earlier workers' files as free. Waits until it is, if that much could matter.
   void await_room_of_old_files();
 

@@ -346,12 +346,13 @@ void HostedRun::prepare(const Assignment& assignment, const Prepare& order) {
   assignment.tell(std::move(promise));
 }
 
-void HostedRun::save(const Assignment& assignment, Vote vote) {
+void HostedRun::save(const Assignment& assignment, const Vote& vote) {
   const DiskWait waiting(store_.folder());
   if (vote_file_.void_if_tampered(joined_folder_)) {
     throw std::runtime_error("its data folder was removed, damaged or rolled back");
   }
-  vote_file_.save(assignment.session->host, std::move(vote));
+  vote_room_.use_for(
+      store_.folder(), [&] { vote_file_.save(assignment.session->host, vote); }, [this] { janitor_.drain(); });
 }
 
 void HostedRun::commit(Work& work, const Commit& order) {
@@ -364,7 +365,7 @@ void HostedRun::commit(Work& work, const Commit& order) {
   }
   const Ledger whole = vote.accepted->ledger;  // NOLINT(bugprone-unchecked-optional-access)
   store_.look_over_logs(whole);
-  save(work.assignment, std::move(vote));
+  save(work.assignment, vote);
   last_accepted_ = whole.version;
   if (order.ledger.witnesses.contains(work.assignment.session->host)) {
     end_survivors();
@@ -596,6 +597,7 @@ void HostedRun::leave(const Session& session) {
     const std::scoped_lock lock(mutex_);
     if (work_ && work_->assignment.session.get() == &session) {
       stop_work();
+      vote_room_.give_up();
       // The last Prune is not answered, so it may have been lost with the connection.
       if (const Ledger& ledger = vote_file_.vote().ledger(); ledger.outcome && ledger.proves_its_standing()) {
         discard_all_pieces();

@@ -8,6 +8,7 @@
 #include "cluster/agent/foreman.h"
 #include "cluster/protocol/callers.h"
 #include "cluster/store/vote_file.h"
+#include "cluster/store/vote_room.h"
 
 namespace simclock::cluster {
 
@@ -71,7 +72,7 @@ class HostedRun {
   void confirm(Work& work, const Confirm& order);
   void prune(Epoch epoch, const Prune& order);
   void carry_out(Work& work, Order& order);
-  void save(const Assignment& assignment, Vote vote);
+  void save(const Assignment& assignment, const Vote& vote);
   void discard(const std::string& checkpoint_folder);
   void discard_all_pieces();
   void rehearse(Work& work, const Rehearse& order);
@@ -96,6 +97,7 @@ class HostedRun {
   std::mutex mutex_;
   FileStore store_;
   VoteFile vote_file_;
+  VoteRoom vote_room_;
   Version& last_accepted_;
   // The folder of the run that this one goes on from, until this one's first commit releases the host from that.
   std::filesystem::path replaced_run_;

@@ -670,6 +670,8 @@ void Runner::on_event(engine::Finished event) {
     answers_for_nobody_ = answers_due_ = 0;
     if (workplace_ != nullptr) {
       workplace_->log.hurry();
+      // What guests leave has names of its own. The room of the rest may be needed for other hosts' files.
+      workplace_->copier.remove_scratch(engine_->give_up_blocks());
     }
     tell_progress(engine_->progress());
     tell(Done{outcome_});

@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "cluster/agent/machine.h"
 #include "cluster/protocol/election.h"
+#include "cluster/store/sent_store.h"
 #include "cluster/transport/mailbox.h"
 #include "guest/world.h"
 
@@ -84,15 +85,17 @@ Stock Stocktaker::take_stock() {
   const DiskSpace space = disk_space(store_.folder());
   struct stat folder {};
   stat(store_.folder().c_str(), &folder);
-  Stock stock{.inventory = store_.inventory(),
-              .disk = mix64(capacity.machine) ^ folder.st_dev,
-              .disk_size_bytes = space.size_bytes,
-              .disk_free_bytes = space.free_bytes,
-              .passing_bytes = store_.scratch_bytes(),
-              .memory_free_bytes = capacity.memory_bytes,
-              .memory_held_bytes = seen.are_gone ? 0 : seen.memory_bytes,
-              .memory_before_bytes = seen.free_at_start,
-              .clock = seen.clock};
+  Stock stock{
+      .inventory = store_.inventory(),
+      .disk = mix64(capacity.machine) ^ folder.st_dev,
+      .disk_size_bytes = space.size_bytes,
+      .disk_free_bytes = space.free_bytes,
+      .passing_bytes = store_.scratch_bytes(),
+      .unlisted_bytes = bytes_held_in(store_.folder() / kSentFolder) + bytes_held_in(store_.folder() / kDeputysFolder),
+      .memory_free_bytes = capacity.memory_bytes,
+      .memory_held_bytes = seen.are_gone ? 0 : seen.memory_bytes,
+      .memory_before_bytes = seen.free_at_start,
+      .clock = seen.clock};
   for (const std::string& checkpoint : store_.unfinished_checkpoints()) {
     stock.passing_bytes += bytes_taken_by(store_.folder() / checkpoint);
   }

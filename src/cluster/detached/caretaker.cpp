@@ -12,7 +12,6 @@
 namespace simclock::cluster {
 namespace {
 
-constexpr const char* kDeputysFolder = "coordinator";
 constexpr const char* kOtherBuild =
     "agents have another build of simclock than the one that began the run, and only that build can go on with it. "
     "`simclock collect` gathers what is saved";

@@ -41,9 +41,10 @@ class CheckpointRound {
   [[nodiscard]] std::optional<CheckpointManifest> manifest(const CheckpointManifest& committed,
                                                            uint32_t network_pieces) const;
 
- private:
+  // Every host has answered, so none is writing any more.
   [[nodiscard]] bool copied() const;
 
+ private:
   struct Share {
     std::vector<StoredFile> pieces;
     engine::PacksByGuest packs;

@@ -319,6 +319,11 @@ void EpochDriver::advance_checkpoint(WallTime now) {
     lacked_room_ = host;
     wish_ = std::min(wish_, Wish::kAfterCheckpoint);
   }
+  // It may have the very room that is lacking, and once it is committed it may be unable to give way.
+  if (is_cramped_ && round_ && round_->copied() && !is_committing_checkpoint()) {
+    team_.send(team_.keepers(), Discard{round_->id()});
+    round_.reset();
+  }
   if (round_ && round_->was_refused() && stays_) {
     // Whoever waits for a last checkpoint would take the end of this round for one.
     round_.reset();
@@ -386,7 +391,7 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
     outcome = joint_outcome();
     if (outcome) {
       manifest = CheckpointManifest{.id = {team_.epoch, kNever}};
-    } else if (round_) {
+    } else if (round_ && !is_cramped_) {
       manifest = round_->manifest(proposal().manifest, plan_.workers.size());
     }
     if (manifest) {

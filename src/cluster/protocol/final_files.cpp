@@ -5,9 +5,9 @@
 namespace simclock::cluster {
 
 void FinalFiles::on_done(HostId host, const Outcome& outcome) {
-  if (const auto [share, is_new] = shares_.try_emplace(host, Share{outcome}); is_new) {
+  if (shares_.try_emplace(host, Share{outcome}).second) {
     std::ranges::for_each(outcome.files, [&](const StoredFile& file) { team_.receipts.note(host, file); });
-    copy(host, share->second);
+    copy_again();
   }
 }
 
@@ -22,7 +22,11 @@ void FinalFiles::copy(HostId owner, Share& share) {
   share.delivery.send(team_, Obtain::Purpose::kKeep, shipment);
 }
 
+// A host makes room for the others' files only once its own guests have ended.
 void FinalFiles::copy_again() {
+  if (shares_.size() < team_.runners.size()) {
+    return;
+  }
   for (auto& [owner, share] : shares_) {
     copy(owner, share);
   }

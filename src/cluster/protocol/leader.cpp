@@ -717,13 +717,18 @@ void Leader::start_driver(const Election& election, History history) {
     return awaits_missing_hosts(obstacle) ? void() : fail_for(obstacle, kResumeAdvice);
   }
   roster_.stocks().recall(history.manifest);
-  if (const Decision decision = recovery_.room().judge(team, history); !std::holds_alternative<GoOn>(decision)) {
+  const Instant reached = std::max(recoveries_.high_water(), history.ledger.shown_until);
+  const Decision decision = recovery_.room().judge(team, history, reached, policy_.no_checkpoint_before);
+  const auto* leave = std::get_if<LeaveOut>(&decision);
+  handing_over_ = leave != nullptr && team.members.size() == 2 ? std::optional(*leave) : std::nullopt;
+  if (handing_over_) {
+    team.members.erase(handing_over_->host);
+  } else if (!std::holds_alternative<GoOn>(decision)) {
     act(decision);
     return advance();
   }
   if (recovery_.fallback().apply(election, history, epoch_, hosts_to_search())) {
     // Twice as far, so that no more than half of all work is ever repeated for a lack of room.
-    const Instant reached = std::max(recoveries_.high_water(), history.ledger.shown_until);
     policy_.no_checkpoint_before = reached + std::min(reached - kStart, kNever - reached);
   }
   if (rehearsal_ && !rehearsal_->was_right(team, history, survivors_)) {
@@ -798,6 +803,9 @@ void Leader::advance_driver(EpochDriver& driver) {
   }
   if (driver.has_made_room()) {
     return call_election();
+  }
+  if (handing_over_ && driver.repaired() && !driver.depends_on(handing_over_->host)) {
+    leave_out(*std::exchange(handing_over_, std::nullopt), false);
   }
   // Only a commit settles which of the earlier ledgers this coordinator goes on from. Another run's results become
   // this one's only once it is sure to have all that it needs.

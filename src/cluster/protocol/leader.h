@@ -181,6 +181,8 @@ class Leader {
   std::optional<Election> election_;
   std::optional<CutSearch> cut_search_;  // Only in an election.
   std::optional<EpochDriver> driver_;
+  // One of two hosts, which is left out once the other has its files, and it has voted for that one to go on alone.
+  std::optional<LeaveOut> handing_over_;
   std::optional<Survivors> survivors_;            // During an election.
   std::optional<Move::Destination> destination_;  // Likewise.
   std::optional<Membership> membership_;          // Of that driver.

@@ -79,6 +79,8 @@ class ProtocolIo {
   virtual bool folder_holds(const StoredFile& log) = 0;
   // Reads the records of earlier coordinators. Answered by Leader::on_caught_up.
   virtual void catch_up(const History& history) = 0;
+  // A coordinator that runs on a host stops keeping a copy of the records there.
+  virtual void give_up_spare_copy() {}
   // For the manifest of a ledger's new checkpoint. All the ledger's logs have been read.
   virtual std::optional<LedgerBookmark> bookmark_for(const Ledger& ledger) = 0;
   // Checksums of the hosts' files that guests have been seen to read.

@@ -67,7 +67,8 @@ bool can_do_without(const Predicament& run, HostId host, bool keeps_checkpoint) 
   others.erase(host);
   Electorate voters = run.voters;
   voters.erase(host);
-  return is_smaller_than(run, host, others) && has_quorum(run.history.ledger.electorates, voters) &&
+  return is_smaller_than(run, host, others) &&
+         (others.size() == 1 || has_quorum(run.history.ledger.electorates, voters)) &&
          have_room(run, others, keeps_checkpoint);
 }
 
@@ -141,8 +142,9 @@ RoomRuling judge_room(const Predicament& run) {
     return GiveUpCheckpoint{};
   }
   // Older copies go wherever there is room, so a host that is still given some has what no other could keep.
+  // But of two hosts, each is given all.
   if (const Shortage* shortage = find([&](const Shortage& each) {
-        return (each.of == kRecords || each.of == kFinalFiles) &&
+        return (each.of == kRecords || each.of == kFinalFiles || (each.of == kCopies && run.members.size() == 2)) &&
                can_do_without(run, each.host, !run.policy.repeatable);
       })) {
     return LeaveOut{shortage->host, shortage->reason, true};

@@ -27,7 +27,8 @@ struct GiveUpCheckpoint {};
 using RoomRuling = std::variant<GiveUpCheckpoint, LeaveOut, Verdict>;
 
 // It changes nothing, and knows nothing of who complained first. It leaves a host out only if that one's disk is
-// smaller than the others', and those have a majority and room for the run.
+// smaller than the others', and those have room for the run. They must have a majority too, or be one host to which it
+// can hand over.
 RoomRuling judge_room(const Predicament& run);
 
 }  // namespace simclock::cluster

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/overloaded.h"
 #include "cluster/protocol/room_judge.h"
+#include "records/format/interval.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {
@@ -19,6 +20,9 @@ Decision RoomPolicy::on_shortage(const EpochDriver& driver, const Shortage& shor
     return GoOn{};
   }
   members_ = driver.team().members;
+  const bool is_beside_checkpoint =
+      shortage.of != Shortage::Of::kMemory && (driver.checkpointing() || driver.lacked_room());
+  beside_checkpoints_ = is_beside_checkpoint ? beside_checkpoints_ + 1 : 0;
   if (driver.proposal().ledger.checkpoint.epoch == driver.team().epoch && !driver.proposal().manifest.pieces.empty()) {
     shortages_.forget_earlier();
   }
@@ -34,7 +38,7 @@ void RoomPolicy::on_late_shortage(const Shortage& shortage) {
   }
 }
 
-Decision RoomPolicy::judge(const Team& team, const History& history) {
+Decision RoomPolicy::judge(const Team& team, const History& history, Instant reached, Instant& no_checkpoint_before) {
   std::set<Shortage> met = std::exchange(unjudged_, {});
   std::ranges::for_each(met, std::bind_front(&StockBook::note_shortage, &roster_.stocks()));
   std::erase_if(met, [&](const Shortage& each) { return !team.members.contains(each.host); });
@@ -51,6 +55,14 @@ Decision RoomPolicy::judge(const Team& team, const History& history) {
   std::ranges::copy_if(met, std::inserter(hopeless, hopeless.end()), [this](const Shortage& each) {
     return has_more_records_than(policy_.limits, roster_.stocks().of(each.host));
   });
+  // Once may be chance, and another plan may leave room for both. Twice as far, so that little is repeated for this.
+  if (beside_checkpoints_ > (hopeless.empty() ? 1 : 0) && reached > std::max(no_checkpoint_before, put_off_at_) &&
+      !history.ledger.outcome) {
+    put_off_at_ = reached;
+    no_checkpoint_before = reached + std::min(reached - history.manifest.id.at + records::kInterval, kNever - reached);
+    io_.warn("checkpoints took room that the guests' files or the records needed, so the run took none for a while");
+    return GoOn{};
+  }
   if (hopeless.empty()) {
     return GoOn{};
   }
@@ -85,6 +97,9 @@ Decision RoomPolicy::review_stock(const EpochDriver& driver, HostId host) {
         "the records have taken over half of a host's room; on a cluster, `simclock free` takes them off the hosts");
   }
   const uint64_t most = policy_.limits.disk_bytes;
+  if (most > 0 && bytes_of_run(stock) > most / 2) {
+    io_.give_up_spare_copy();
+  }
   if (most == 0 || bytes_of_run(stock) <= most || !driver.running() || !driver.has_committed() || driver.finishing() ||
       driver.proposal().ledger.outcome) {
     return GoOn{};

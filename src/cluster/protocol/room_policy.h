@@ -18,8 +18,8 @@ class RoomPolicy {
   // During an election, about the epoch before it.
   void on_late_shortage(const Shortage& shortage);
   // For the hosts that an election has brought together. Unless the run is to go on with them all, the answer is a
-  // LeaveOut or a Verdict.
-  Decision judge(const Team& team, const History& history);
+  // LeaveOut or a Verdict. It may put off the next checkpoint beyond the furthest instant that was `reached`.
+  Decision judge(const Team& team, const History& history, Instant reached, Instant& no_checkpoint_before);
   // After the host has taken stock.
   Decision review_stock(const EpochDriver& driver, HostId host);
   // After each try at a checkpoint. Returns whether guests are to move, so that the next one fits.
@@ -33,6 +33,8 @@ class RoomPolicy {
   std::set<Shortage> unjudged_;
   Hosts members_;  // Of the epoch that met those.
   Shortages shortages_;
+  uint32_t beside_checkpoints_ = 0;  // How many of those in a row came while a new checkpoint may have held room.
+  Instant put_off_at_;
   uint32_t moves_for_room_ = 0;  // Since a checkpoint last fitted.
 };
 

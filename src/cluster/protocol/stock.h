@@ -16,7 +16,8 @@ struct Stock {
   uint64_t disk = 0;  // The same for agents whose data folders share a file system.
   uint64_t disk_size_bytes = 0;
   uint64_t disk_free_bytes = 0;
-  uint64_t passing_bytes = 0;  // Of guests' files and unfinished checkpoints, which go with their epoch.
+  uint64_t passing_bytes = 0;   // Of guests' files and unfinished checkpoints, which go with their epoch.
+  uint64_t unlisted_bytes = 0;  // Of the scenario's sent files, and of a coordinator's folder.
   uint64_t memory_free_bytes = 0;
   uint64_t memory_held_bytes = 0;    // By its workers, which leaves out their guests' own processes.
   uint64_t memory_before_bytes = 0;  // That was free before those that are running began.
@@ -24,7 +25,7 @@ struct Stock {
   GuestSizes guests;
   bool has_refused_files = false;  // Just now, for a lack of room.
 
-  SIMCLOCK_FIELDS(inventory, disk, disk_size_bytes, disk_free_bytes, passing_bytes, memory_free_bytes,
+  SIMCLOCK_FIELDS(inventory, disk, disk_size_bytes, disk_free_bytes, passing_bytes, unlisted_bytes, memory_free_bytes,
                   memory_held_bytes, memory_before_bytes, clock, guests, has_refused_files)
 };
 

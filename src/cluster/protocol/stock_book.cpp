@@ -46,7 +46,9 @@ uint64_t bytes_of_final_files(const Stock& stock) {
                                [](const auto& file) { return file.second; });
 }
 
-uint64_t bytes_of_run(const Stock& stock) { return stock.passing_bytes + bytes_under(stock, ""); }
+uint64_t bytes_of_run(const Stock& stock) {
+  return stock.passing_bytes + stock.unlisted_bytes + bytes_under(stock, "");
+}
 
 Stock within(const RoomLimits& limits, Stock stock) {
   if (const uint64_t most = limits.memory_bytes; most > 0) {

@@ -17,6 +17,8 @@
 namespace simclock::cluster {
 
 inline constexpr const char* kScratchFolder = "scratch";
+// The results folder of a detached run's coordinator.
+inline constexpr const char* kDeputysFolder = "coordinator";
 // Of a file that is being fetched.
 inline constexpr const char* kPartialSuffix = ".partial";
 // Of one that is being fetched with no coordinator. Any survey of an idle host would remove it by the other name.

@@ -65,6 +65,9 @@ void LiveLog::write(const Frame& frame) {
 
 StoredFile LiveLog::append_and_sync(const std::vector<Frame>& frames) {
   std::unique_lock lock(mutex_);
+  if (refusal_) {
+    std::rethrow_exception(refusal_);
+  }
   if (!is_as_left()) {
     reclaim();
   }
@@ -83,7 +86,13 @@ StoredFile LiveLog::append_and_sync(const std::vector<Frame>& frames) {
 uint64_t LiveLog::note(const Ledger& ledger) {
   const std::scoped_lock lock(mutex_);
   if (!ledger.outcome && ledger.proves_its_standing() && ledger.standing() != noted_ && try_to_reclaim()) {
-    write({kLedgerFrame, encode_logged_ledger(store_.folder(), sealer_.next(ledger))});
+    try {
+      write({kLedgerFrame, encode_logged_ledger(store_.folder(), sealer_.next(ledger))});
+    } catch (const std::system_error& error) {
+      // The vote still counts, and the next append reports the shortage.
+      refusal_ = is_lack_of_room(error) ? std::current_exception() : throw;
+      return noted_until_;
+    }
     noted_ = ledger.standing();
     noted_until_ = checksum_.length();
   }

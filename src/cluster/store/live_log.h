@@ -1,5 +1,6 @@
 #pragma once
 
+#include <exception>
 #include <filesystem>
 #include <mutex>
 #include <optional>
@@ -45,6 +46,7 @@ class LiveLog {
   StreamHash checksum_;
   ParityWriter parity_{store_.folder(), parity_name(name_)};
   std::optional<FileStamp> as_left_;
+  std::exception_ptr refusal_;  // Of a ledger, for a lack of room.
   PastSealer sealer_;
   Standing noted_;
   uint64_t noted_until_ = 0;

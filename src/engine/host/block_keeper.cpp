@@ -24,8 +24,10 @@ BlockKeeper::BlockKeeper(const HostJob& job, size_t workers, const std::function
     } catch (const blocks::Abandoned&) {
       // Nothing needs the blocks any more.
     } catch (const std::exception& error) {
-      on_event(
-          Broken{Broken::Cause::kWorkerDied, "this host cannot keep its guests' files: " + std::string(error.what())});
+      if (!is_abandoned_) {
+        on_event(Broken{Broken::Cause::kWorkerDied,
+                        "this host cannot keep its guests' files: " + std::string(error.what())});
+      }
     }
   };
   while (threads_.size() < std::min({std::max<size_t>(job.spare_cores, 1), workers, kMostTendingThreads})) {

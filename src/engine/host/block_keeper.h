@@ -32,8 +32,11 @@ class BlockKeeper {
   void note_committed(Instant at, const std::vector<std::string>& paths);
   void unpin(const blocks::PackIds& packs);
 
-  // Once the workers have been killed.
-  void abandon() { keeper_.abandon(); }
+  // Once the workers have been killed, or have finished. Its packs may then be removed.
+  void abandon() {
+    is_abandoned_ = true;
+    keeper_.abandon();
+  }
 
  private:
   void tend();
@@ -43,6 +46,7 @@ class BlockKeeper {
   FileDescriptor memory_;
   blocks::Store store_;
   blocks::Keeper keeper_;
+  std::atomic<bool> is_abandoned_ = false;
   std::mutex mutex_;
   Instant committed_;
   std::map<Instant, std::set<PackId>> listed_;  // By checkpoint.

@@ -180,6 +180,11 @@ void HostEngine::kill_workers() {
   state_->blocks.abandon();
 }
 
+std::filesystem::path HostEngine::give_up_blocks() {
+  state_->blocks.abandon();
+  return state_->blocks.store().folder();
+}
+
 MemoryAddress HostEngine::memory_address() const {
   struct stat status {};
   const int memory = state_->sitting->descriptors.memory.get();

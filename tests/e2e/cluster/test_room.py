@@ -16,6 +16,9 @@ from support.recovering import run_to, until
 from support.rig import DESKS, PORT
 from support.small_programs import compile_c
 
+# It prints so many MiB, from 6 s on.
+TALKER = "sh -c 'sleep 6; for n in $(seq {}); do head -c 1M /dev/urandom; sleep 0.1; done'"
+
 
 @pytest.fixture
 def hoarders(simclock):
@@ -227,6 +230,83 @@ def test_guests_leave_a_host_whose_quota_is_too_small_for_them(simclock, make_ri
     run = with_quota(make_rig(3), "60m").start(scenario, checkpoint_every="1h", host_timeout="20s")
     assert run.wait().digest == simclock.run(scenario).digest
     assert "no room" in run.summary["recoveries"][0]["cause"]
+
+
+def test_records_that_exceed_a_quota_are_said_not_to_fit(make_rig):
+    scenario = {"duration": "99s", "guests": {"g": {"run": TALKER.format(60), "cpu": "free"}}}
+    run = with_quota(make_rig(1), "40m").start(scenario, host_timeout="1h").wait(status=1)
+    assert run.summary["cause"] == "full_disks" and "does not fit" in run.summary["reason"]
+    assert states(run) == ["member"]
+
+
+def test_a_checkpoint_gives_way_to_records_under_a_quota(simclock, make_rig, hoarders):
+    scenario = hoarders(1, memory=60)
+    scenario["guests"]["talker"] = {"at": "r0", "run": TALKER.format(40), "cpu": "free"}
+    with checkpointed(simclock, with_quota(make_rig(1), "90m"), scenario) as run:
+        pass
+    assert run.wait().digest == simclock.run(scenario).digest
+    assert any("it was given up" in warning for warning in run.warnings) and "lost host" not in run.said
+
+
+def test_a_lack_of_inodes_is_a_lack_of_room(make_rig, hoarders):
+    run = small_disks(make_rig, 1, "2g,nr_inodes=100").start(hoarders(1, files=600), host_timeout="1h").wait(status=1)
+    assert run.summary["cause"] == "full_disks" and "does not fit" in run.summary["reason"]
+    assert states(run) == ["member"]
+
+
+def test_a_run_whose_hosts_have_no_room_to_vote_has_that_for_its_cause(simclock, make_rig, hoarders):
+    rig = make_rig(2)
+    with simclock.held_at(5):
+        run = until(rig.start(hoarders(2), checkpoint_every="1h"), lambda line: line["saved_until_ns"] == 5e9)
+        for host in rig.hosts:
+            rig.fill_disk(host)
+    assert run.wait(status=1).summary["cause"] == "full_disks"
+
+
+def test_files_may_have_the_room_that_a_lasting_checkpoint_has_left(simclock, make_rig, hoarders):
+    # The checkpoint leaves about 53 MiB. Without one, files would have to leave 31.
+    scenario = hoarders(1, memory=135, files=60, later=36, cpu="measured")
+    with checkpointed(simclock, small_disks(make_rig, 1, "250m"), scenario) as run:
+        pass
+    assert run.wait().summary["recoveries"] == []
+
+
+def test_files_that_guests_do_not_leave_make_way_for_copies_of_those_that_they_do(make_rig):
+    script = "head -c 56M /dev/urandom >/tmp/waste; head -c 40M /dev/urandom >data"
+    guests = {"count": 2, "run": ["sh", "-c", script], "cpu": "free", "keep": "none", "host": "{{index}}"}
+    rig = small_disks(make_rig, 2, "125m")
+    run = rig.start({"duration": "60s", "guests": {"g": guests}}, checkpoint_every="1h", host_timeout="1h").wait()
+    assert run.summary["copies"] == 2 and run.summary["recoveries"] == []
+
+
+@pytest.mark.parametrize("small", [0, 1])
+@pytest.mark.parametrize("words", [TALKER.format(40), "sh -c 'head -c 40M /dev/urandom >data'"], ids=["logs", "files"])
+def test_either_of_two_hosts_goes_on_if_the_other_is_too_small(simclock, make_rig, small, words):
+    rig = make_rig(2)
+    rig.resize_disk(small, "30m")
+    scenario = {"duration": "99s", "guests": {"g": {"run": words, "cpu": "free"}}}
+    run = rig.start(scenario, host_timeout="1h").wait()
+    assert run.digest == simclock.run(scenario).digest and run.summary["copies"] == 1
+    run.verify()
+
+
+def test_a_detached_runs_coordinator_keeps_within_the_limit(simclock, make_rig):
+    rig = make_rig(2)
+    scenario = {"duration": "99s", "guests": {"g": {"run": TALKER.format(16)}, "idle": {"run": "sleep 50"}}}
+    with simclock.held_at(30):
+        started = rig.start(scenario, detach=True, disk="24MiB", host_timeout="1h").wait()
+        attached = until(rig.command("attach", started.dir, started.dir), lambda line: line["saved_until_ns"] == 3e10)
+        # One more MiB is held for votes.
+        assert max(shutil.disk_usage(rig.data(host)).used for host in rig.hosts) < 25 << 20
+    assert attached.wait().summary["recoveries"] == []
+
+
+def test_sent_files_count_towards_the_limit(simclock, make_rig):
+    (simclock.folder / "data").write_bytes(os.urandom(20 << 20))
+    scenario = {"duration": "9s", "guests": {"g": {"run": "sleep 8", "files": ["data"]}}}
+    with simclock.held_at(5):
+        run = make_rig(1).start(scenario, disk="12MB", host_timeout="1h").wait(status=1, timeout=60)
+    assert "more than the run's --disk of 12 MB" in run.summary["reason"]
 
 
 def test_a_checkpoint_leaves_guests_their_room_even_while_it_is_written(simclock, make_rig, hoarders):

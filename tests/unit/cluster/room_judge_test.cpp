@@ -82,9 +82,10 @@ TEST(JudgingRoom, KeepsEqualHostsWhicheverHaveComplained) {
   }
 }
 
-TEST(JudgingRoom, LeavesOutASmallHostOnlyIfTheOthersHaveAMajorityAndRoom) {
+TEST(JudgingRoom, LeavesOutASmallHostOnlyIfTheOthersHaveRoom) {
   EXPECT_EQ(ruling_on({{0, 1000, 32}, {1, 28, 0, true}}), "without host1");
-  EXPECT_THAT(ruling_on({{0, 28, 0, true}, {1, 1000, 32}}), StartsWith("the run does not fit on 2"));
+  EXPECT_EQ(ruling_on({{0, 28, 0, true}, {1, 1000, 32}}), "without host0");
+  EXPECT_THAT(ruling_on({{0, 28, 0, true}, {1, 34, 32}}), StartsWith("the run does not fit on 2"));
   EXPECT_EQ(ruling_on({{0, 28, 0, true}, {1, 80, 32}, {2, 80, 32}}), "without host0");
   EXPECT_THAT(ruling_on({{0, 28, 0, true}, {1, 60, 32}, {2, 60, 32}}), StartsWith("the run does not fit on 3"));
 }

@@ -257,6 +257,45 @@ TEST(RoomSchedules, WorkersThatDieWhileRoomIsMadeDoNotCutThatShort) {
   });
 }
 
+// The guests' files fit, but never beside a checkpoint that is being taken.
+TEST(RoomSchedules, ACheckpointThatIsNotCommittedGivesWayToFiles) {
+  uint64_t put_off = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 2);
+    Coordinator& coordinator = schedule.coordinators.back();
+    schedule.run_until([&] {
+      const EpochDriver* driver = coordinator.leader.driver();
+      if (coordinator.alive() && driver != nullptr && driver->writing_checkpoint() && !driver->is_cramped()) {
+        coordinator.leader.on_notice(0, {coordinator.leader.epoch(), Trouble{Trouble::Kind::kShortOfDisk, "short"}});
+      }
+      return !coordinator.alive();
+    });
+    expect_saved_to_the_end(schedule, coordinator);
+    EXPECT_EQ(checkpoints_given_up(coordinator), 0U);
+    put_off += std::ranges::any_of(coordinator.warnings, [](const auto& text) { return text.ends_with("a while"); });
+  });
+  EXPECT_GT(put_off, kSchedules / 4);
+}
+
+TEST(RoomSchedules, EitherOfTwoHostsGoesOnIfTheOtherHasNoRoomForRecords) {
+  uint64_t alone = 0;
+  for_each_seed([&](uint64_t seed) {
+    Schedule schedule(seed, 2);
+    if (schedule.hosts.all.size() > 2) {
+      return;
+    }
+    schedule.run_for(schedule.up_to(600ms));
+    const HostId small = schedule.any_host();
+    schedule.hosts.all[1 - small].capacity = 100 * kPackBytes;
+    schedule.hosts.all[small].capacity = schedule.hosts.used_bytes(small) + kVotesDiskReserve;
+    Coordinator& coordinator = schedule.coordinators.back();
+    const Verdict verdict = schedule.finish(coordinator);
+    ASSERT_EQ(verdict.kind, Verdict::Kind::kEnded) << verdict.reason;
+    alone += small == 0 && !coordinator.leader.driver()->team().members.contains(0) ? 1 : 0;
+  });
+  EXPECT_GT(alone, kSchedules / 50);
+}
+
 TEST(RoomSchedules, AStormOnCrowdedDisksCanBeResumedOnceThereIsRoom) {
   uint64_t refusals = 0;
   for_each_seed([&](uint64_t seed) {

@@ -246,7 +246,7 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   RecordGatherer gatherer(folder.path(), setup.setup.scenario, with_library_names(invocation.other_runs, setup.setup),
                           !resumption.as_new_run);
   if (resumption.is_by_deputy || resumption.only_makes_copies) {
-    gatherer.keep_only_spare_copy();
+    gatherer.keep_only_spare_copy(setup.setup.settings.limits);
   } else if (!resumption.as_new_run && is_repeatable(setup.setup.scenario)) {
     for (const auto& [host, problem] : hosts_of_broken_history(surveyed, gatherer)) {
       const Vote& vote = surveyed[host].facts.vote;

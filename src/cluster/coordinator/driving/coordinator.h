@@ -93,6 +93,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
   void gather(const Gather& request) override;
   bool folder_holds(const StoredFile& log) override;
   void catch_up(const History& history) override;
+  void give_up_spare_copy() override { gatherer_.give_up_spare_copy(); }
   std::optional<LedgerBookmark> bookmark_for(const Ledger& ledger) override { return gatherer_.bookmark_for(ledger); }
   [[nodiscard]] Fingerprints files_read(Instant before) const override { return gatherer_.files_read(before); }
   [[nodiscard]] Fingerprints answers_given() const override { return gatherer_.answers_given(); }

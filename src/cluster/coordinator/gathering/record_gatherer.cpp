@@ -98,10 +98,11 @@ records::ResultsWriter RecordGatherer::open_writer() {
   return {folder_, scenario_};
 }
 
-void RecordGatherer::keep_only_spare_copy() {
+void RecordGatherer::keep_only_spare_copy(const RoomLimits& limits) {
   constexpr uint64_t kShares = 8;
   shown_.is_in_folder = false;
   least_free_bytes_ = (disk_space(folder_).free_bytes / kShares + bytes_taken_by(folder_) / kShares) * (kShares - 1);
+  spare_bytes_left_ = limits.disk_bytes > 0 ? limits.disk_bytes / kShares : INT64_MAX;
 }
 
 void RecordGatherer::store(records::TapeId tape, ByteView segment) {
@@ -111,7 +112,8 @@ void RecordGatherer::store(records::TapeId tape, ByteView segment) {
 }
 
 void RecordGatherer::drop_records_unless_room_for(uint64_t bytes) {
-  if (!has_dropped_records_ && disk_space(folder_).free_bytes < least_free_bytes_ + bytes) {
+  if (!has_dropped_records_ &&
+      ((spare_bytes_left_ -= bytes) < 0 || disk_space(folder_).free_bytes < least_free_bytes_ + bytes)) {
     drop_records();
   }
 }
@@ -585,6 +587,7 @@ Shown RecordGatherer::show(const Ledger& ledger) {
   }
   note_takeovers(ledger);
   if (!shown_.is_in_folder) {
+    drop_records_unless_room_for(0);
     // The user wants the room.
     if (std::exchange(freed_epoch_, ledger.shelf.freed_epoch).value_or(UINT32_MAX) < ledger.shelf.freed_epoch &&
         !has_dropped_records_) {

@@ -57,8 +57,11 @@ class RecordGatherer {
   void take_files_from(FileSource source) { file_source_ = std::move(source); }
 
   // For a folder on a host, which no user reads and no plan has room for. Call it first. Records are then compared but
-  // never shown, and kept as a spare copy of the logs only until the disk has lost an eighth of its room.
-  void keep_only_spare_copy();
+  // never shown, and kept as a spare copy of the logs only until the disk has lost an eighth of its room, or they take
+  // an eighth of the run's limit.
+  void keep_only_spare_copy(const RoomLimits& limits);
+  // It goes with the next records or ledger.
+  void give_up_spare_copy() { spare_bytes_left_ = -1; }
   // For a run that another coordinates. Call it first. catch_up may then be called again, with later ledgers of the
   // same epoch, and reads only what is new.
   void follow() { follows_ = true; }
@@ -198,6 +201,7 @@ class RecordGatherer {
   bool finished_ = false;
   // These are for a spare copy.
   uint64_t least_free_bytes_ = 0;
+  std::atomic<int64_t> spare_bytes_left_ = INT64_MAX;
   bool has_passed_over_records_ = false;
   std::optional<uint32_t> freed_epoch_;
   std::atomic<bool> has_dropped_records_ = false;

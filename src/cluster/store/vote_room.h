@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "base/file_descriptor.h"
+
+namespace simclock::cluster {
+
+// Room that is held for a host's votes. The account keeps some free for them, but it cannot see a quota, and a host
+// that cannot vote can take no part in making room. The file has no name, so it goes with the agent.
+class VoteRoom {
+ public:
+  // If `save` fails for a lack of room, it is called again with the room that was held, and after `await_removals`.
+  void use_for(const std::filesystem::path& folder, const std::function<void()>& save,
+               const std::function<void()>& await_removals);
+  void give_up() { file_ = {}; }
+
+ private:
+  FileDescriptor file_;
+};
+
+}  // namespace simclock::cluster
