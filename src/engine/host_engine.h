@@ -79,6 +79,7 @@ struct HostJob {
   Instant hold_at = kNever;          // The workers wait there for release. It is the start of an interval.
   Instant stop_at = kNever;          // The same, but no release takes them past it.
   Instant permitted_until = kNever;  // The workers ask before they pass it.
+  Instant abridged_until;            // As for a records::Recorder.
   Duration beat = 5s;                // How often each link to another host shows that it is alive.
   uint32_t spare_cores = 0;          // Of this host, beside its workers'.
   // How many bytes may be kept for feed(), as things stand. Workers are not told.
@@ -89,7 +90,7 @@ struct HostJob {
   std::set<uint32_t> fellows;  // The other hosts that are replayed with it. It has a link to each of those too.
   // Workers get the scenario apart, since it outlasts a plan.
   SIMCLOCK_FIELDS(plan, host, worker_program, bundle_folder, known_answers, scratch_folder, cpus, traced_guests,
-                  restore, hold_at, stop_at, permitted_until, beat, spare_cores, replays_from, fellows)
+                  restore, hold_at, stop_at, permitted_until, abridged_until, beat, spare_cores, replays_from, fellows)
 };
 
 struct Recorded {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -28,7 +29,9 @@ struct PacketRecord {
 // Turns what happens on one worker into segments. No I/O, and no state that a checkpoint needs.
 class Recorder {
  public:
-  Recorder(const scenario::Scenario& scenario, const std::vector<GuestId>& guests, Instant from);
+  // Segments are abridged until one ends at `abridged_until`, which is the start of an interval. None may pass it.
+  Recorder(const scenario::Scenario& scenario, const std::vector<GuestId>& guests, Instant from,
+           Instant abridged_until = kStart);
   ~Recorder();
 
   // `local` is a position in the constructor's `guests`.
@@ -53,6 +56,11 @@ class Recorder {
 
   // All that was recorded since the last call belongs to the interval that starts at `start`.
   void close_interval(Instant start);
+
+  // Where the open segment must end, if it is abridged.
+  [[nodiscard]] std::optional<Instant> abridged_until() const;
+  // Only the open segment may still be abridged.
+  void stop_abridging();
 
   // How much waits for the next segment.
   [[nodiscard]] size_t pending_bytes() const;

@@ -242,6 +242,7 @@ engine::HostJob Runner::prepare_job() {
   job.beat = session_->address_book.host_timeout;
   job.hold_at = start_.hold_at.value_or(kNever);
   job.permitted_until = start_.permitted_until;
+  job.abridged_until = start_.abridged_until;
   if (start_.replay) {
     job.replays_from = start_.replay->checkpoint;
     job.fellows = start_.replay->lost;

@@ -273,6 +273,7 @@ Start EpochDriver::start_order(const Deployment& deployment, const History& hist
               files_read_since(history.manifest, kNever)};
   start.replay = deployment.replay;
   start.handover = deployment.handover;
+  start.abridged_until = abridged_until(history.ledger);
   start.answers_given = team_.io.answers_given();
   unpack_inherited_versions(start.files_read, start.answers_given);
   for (const StoredFile& piece : history.manifest.pieces) {

@@ -175,6 +175,7 @@ class EpochDriver {
   // The proposal without the growing logs, which see to their own copies.
   [[nodiscard]] History settled_history() const;
   void begin_repair(const History& history);
+  [[nodiscard]] Instant abridged_until(const Ledger& ledger) const;
   [[nodiscard]] bool counts_on_pruning(const History& history) const;
   void warn_of_one_rack() const;
   void order_pruning();

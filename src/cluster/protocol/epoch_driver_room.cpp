@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "base/disk_reserve.h"
 #include "cluster/protocol/epoch_driver.h"
 #include "cluster/protocol/pruning.h"
+#include "records/format/interval.h"
 
 namespace simclock::cluster {
 
@@ -82,6 +84,17 @@ std::vector<Shortage> EpochDriver::refusals() const {
   add(repair_.refused_by(), Shortage::Of::kCopies, "second copies of the records and checkpoint");
   add(final_files_.refused_by(), Shortage::Of::kFinalFiles, "second copies of the guests' files");
   return refusals;
+}
+
+// A whole repeat can stand in for records that are lost later, so it is worth its room unless that is scarce.
+Instant EpochDriver::abridged_until(const Ledger& ledger) const {
+  constexpr uint64_t kShareForRepeats = 4;
+  const uint64_t logged = total_length(ledger.logs());
+  const bool is_scarce = logged > kLastDiskReserve && std::ranges::any_of(team_.members, [&](HostId host) {
+                           const Stock* stock = team_.roster.stocks().of(host);
+                           return stock != nullptr && logged > stock->disk_free_bytes / kShareForRepeats;
+                         });
+  return policy_.repeatable && is_scarce ? records::start_of(records::interval_of(ledger.shown_until)) : kStart;
 }
 
 // A plan that starts from time 0 takes the room of all checkpoints as free.

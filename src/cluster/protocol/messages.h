@@ -71,7 +71,9 @@ struct Start {
   Fingerprints answers_given;  // Nor other answers than these.
   std::optional<Replay> replay;
   std::optional<Handover> handover;  // Never with a replay.
-  SIMCLOCK_FIELDS(plan, from, labels, packs, files_read, hold_at, permitted_until, answers_given, replay, handover)
+  Instant abridged_until;            // Guests' records before this are saved already, and are repeated only as hashes.
+  SIMCLOCK_FIELDS(plan, from, labels, packs, files_read, hold_at, permitted_until, answers_given, replay, handover,
+                  abridged_until)
 };
 
 // In place of a Start, for a host that has kept workers for which the epoch has no use.

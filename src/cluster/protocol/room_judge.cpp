@@ -12,11 +12,6 @@ namespace {
 
 using enum Shortage::Of;
 
-uint64_t bytes_of(const std::vector<StoredFile>& files) {
-  return std::transform_reduce(files.begin(), files.end(), uint64_t{0}, std::plus{},
-                               [](const StoredFile& file) { return file.length; });
-}
-
 // What is free depends on how far each host had come when the epoch stopped. What the run could have does not.
 uint64_t capacity_of(const Predicament& run, HostId host) {
   const Stock* own = run.stocks.of(host);
@@ -45,9 +40,9 @@ bool have_room(const Predicament& run, const Hosts& hosts, bool keeps_checkpoint
     files += size.file_bytes;
   }
   // A checkpoint shares its packs with the guests' files.
-  const uint64_t pieces = keeps_checkpoint ? bytes_of(run.history.manifest.pieces) : 0;
+  const uint64_t pieces = keeps_checkpoint ? total_length(run.history.manifest.pieces) : 0;
   const uint64_t copied_files = std::ranges::count(run.shortages, kFinalFiles, &Shortage::of) > 0 ? files : 0;
-  const uint64_t one_copy = bytes_of(run.history.ledger.results()) + std::max(pieces, copied_files);
+  const uint64_t one_copy = total_length(run.history.ledger.results()) + std::max(pieces, copied_files);
 
   std::map<uint64_t, uint64_t> room_by_disk;
   for (const HostId host : hosts) {
@@ -83,7 +78,7 @@ bool would_fit_without_checkpoint(const Predicament& run, const Shortage& shorta
   }
   if (shortage.of == kCopies) {
     // At most one host's logs lack a copy.
-    return bytes_of(pieces) * run.members.size() >= bytes_of(run.history.ledger.logs());
+    return total_length(pieces) * run.members.size() >= total_length(run.history.ledger.logs());
   }
   const Stock* stock = run.stocks.of(shortage.host);
   return stock != nullptr && bytes_of_checkpoints(*stock) > kDiskReserve;

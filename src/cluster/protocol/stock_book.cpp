@@ -30,6 +30,11 @@ uint64_t capacity_of(const Stock& stock) {
 
 }  // namespace
 
+uint64_t total_length(const std::vector<StoredFile>& files) {
+  return std::transform_reduce(files.begin(), files.end(), uint64_t{0}, std::plus{},
+                               [](const StoredFile& file) { return file.length; });
+}
+
 uint64_t bytes_of_checkpoints(const Stock& stock) { return bytes_under(stock, kCheckpointsFolder); }
 
 uint64_t bytes_of_logs(const Stock& stock) { return bytes_under(stock, kLogsFolder); }

@@ -7,6 +7,7 @@
 
 namespace simclock::cluster {
 
+uint64_t total_length(const std::vector<StoredFile>& files);
 uint64_t bytes_of_checkpoints(const Stock& stock);
 // Without the packs that a checkpoint has too. A run that goes on removes them all.
 uint64_t bytes_of_final_files(const Stock& stock);

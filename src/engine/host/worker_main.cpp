@@ -153,7 +153,8 @@ void learn_answers(const HostJob& job) {
     std::ranges::for_each(job.plan.workers[id].guests, [&](GuestId guest) { set_custody(custody, guest, F_WRLCK); });
     learn_answers(job);
     make_guest = make_guest ? make_guest : prepare_guests();
-    Worker worker({world, job.plan, layout, id, job.restore, job.hold_at, job.stop_at, job.replays_from.value_or(0)},
+    Worker worker({world, job.plan, layout, id, job.restore, job.hold_at, job.stop_at, job.replays_from.value_or(0),
+                   job.abridged_until},
                   exchange, agent, make_guest, residents);
     malloc_trim(0);
     begin_step_log(job, layout.lookahead, id);

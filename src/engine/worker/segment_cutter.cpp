@@ -38,6 +38,9 @@ void SegmentCutter::record_interval(Instant end) {
   recorder_.close_interval(interval_);
   date_sightings();
   interval_ += records::kInterval;
+  if (recorder_.abridged_until() == interval_) {
+    cut();
+  }
 }
 
 void SegmentCutter::close_interval(Instant end) {
@@ -78,9 +81,18 @@ std::vector<WrittenPack> SegmentCutter::finish(Instant end, const std::filesyste
     record_interval(end);
     cut_if_large();
   }
+  if (const auto until = recorder_.abridged_until(); until && *until <= interval_start(end)) {
+    interval_ = *until;
+    cut();
+  }
   interval_ = std::max(interval_, interval_start(end));
   forwarder_.sample_all_ports(end);
   record_interval(end);
+  // No earlier epoch need have come as far as the guests' files.
+  if (recorder_.abridged_until()) {
+    recorder_.stop_abridging();
+    cut();
+  }
   FileSaver files(scratch, worker_, [this](const records::FileStep& step) {
     recorder_.file_step(step);
     cut_if_large();

@@ -32,6 +32,7 @@ class Worker final : private Forwarder::Exits {
     Instant hold_at;
     Instant stop_at = kNever;
     network::CheckpointNumber first_checkpoint = 0;
+    Instant abridged_until{};
   };
 
   enum class Ending : uint8_t {

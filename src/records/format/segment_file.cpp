@@ -25,9 +25,9 @@ SegmentHeader read_header(ByteView start_of_file) {
   require(start_of_file.size() >= sizeof(SegmentHeader), "a segment is cut short");
   const auto header = load<SegmentHeader>(start_of_file.data());
   require(header.magic == SegmentHeader::kMagic, "a segment does not start as it should");
-  if (header.version < kFormatVersion || header.version > kSegmentVersion) {
+  if (header.version < kFormatVersion || header.version > kAbridgedVersion) {
     throw DamagedRecords(
-        fmt::format("a segment has format {}, and this release reads up to {}", header.version, kSegmentVersion));
+        fmt::format("a segment has format {}, and this release reads up to {}", header.version, kAbridgedVersion));
   }
   require(header.size >= sizeof header && kStart <= header.from && header.from <= header.until &&
               header.until <= kNever && header.first_interval >= 0 && header.first_interval <= kNoInterval &&

@@ -35,6 +35,9 @@ inline constexpr uint32_t kVersionWithPeakWaits = 11;
 // A file that a guest has left has a number, by which the hosts' catalogs know it.
 inline constexpr uint32_t kVersionWithFileNumbers = 12;
 inline constexpr uint32_t kSegmentVersion = kVersionWithFileNumbers;
+// The layout is the same, but the segment is *abridged*: it repeats what an earlier epoch has saved, and has only the
+// hashes of its guests' records. No other segment has this version.
+inline constexpr uint32_t kAbridgedVersion = 13;
 
 struct SegmentHeader {
   static constexpr std::array<char, 8> kMagic = {'S', 'I', 'M', 'C', 'L', 'O', 'C', 'K'};

@@ -47,6 +47,7 @@ RecordsManifest interpret(const Json& json) {
     if (tape.contains("files_at")) {
       info.files_at = tape.at("files_at");
     }
+    info.abridged_until = instant_from(tape.value("abridged_until_ns", Json(0)));
   }
   for (const Json& takeover : json.value("takeovers", Json::array())) {
     manifest.takeovers[takeover.at("epoch")] = instant_from(takeover.at("at_ns"));
@@ -65,6 +66,7 @@ void TapeInfo::extend(const SegmentFile& segment, const std::vector<GuestId>& it
     files_at = bytes;
   }
   until = segment.header().until;
+  abridged_until = segment.header().version == kAbridgedVersion ? until : abridged_until;
   bytes += segment.header().size;
 }
 
@@ -104,6 +106,9 @@ void write_manifest(const std::filesystem::path& results, const RecordsManifest&
                      {"bytes", tape.bytes}});
     if (tape.files_at) {
       tapes.back()["files_at"] = *tape.files_at;
+    }
+    if (tape.abridged_until > kStart) {
+      tapes.back()["abridged_until_ns"] = to_ns(tape.abridged_until);
     }
   }
   Json takeovers = Json::array();

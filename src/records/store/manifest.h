@@ -37,11 +37,12 @@ struct TapeInfo {
   Instant until;
   uint64_t bytes = 0;
   std::optional<uint64_t> files_at;  // The offset of the first segment that has guests' files.
+  Instant abridged_until;            // It has no guest's records before this.
 
   // Takes in the tape's next segment, whose directory names `its_guests`.
   void extend(const SegmentFile& segment, const std::vector<GuestId>& its_guests);
   bool operator==(const TapeInfo&) const = default;
-  SIMCLOCK_FIELDS(guests, from, until, bytes, files_at)
+  SIMCLOCK_FIELDS(guests, from, until, bytes, files_at, abridged_until)
 };
 
 struct RecordsManifest {

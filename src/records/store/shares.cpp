@@ -59,7 +59,7 @@ Shares share_out(const RecordsManifest& manifest, size_t guests) {
       require(guest < guests, "a tape has a guest that the run does not");
       require(std::exchange(last_epoch[guest], id.epoch) != id.epoch, "two tapes of one epoch have the same guest");
       Instant& covered = shares.covered_until[guest];
-      const bool extends = tape.from <= covered && covered < until;
+      const bool extends = std::max(tape.from, tape.abridged_until) <= covered && covered < until;
       share.first_intervals.push_back(extends ? interval_of(covered) : kNoInterval);
       covered = extends ? until : covered;
     }

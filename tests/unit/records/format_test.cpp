@@ -133,9 +133,9 @@ TEST(Segment, AnyChangedBitOrLengthIsFound) {
 
 TEST(Segment, ALaterFormatIsNamed) {
   Bytes file = record(make_story("", 10)).front().segment.file;
-  file[offsetof(SegmentHeader, version)] = kSegmentVersion + 1;
+  file[offsetof(SegmentHeader, version)] = kAbridgedVersion + 1;
   EXPECT_THAT([&] { check_segment(file); },
-              ThrowsMessage<DamagedRecords>(HasSubstr("format " + std::to_string(kSegmentVersion + 1))));
+              ThrowsMessage<DamagedRecords>(HasSubstr("format " + std::to_string(kAbridgedVersion + 1))));
 }
 
 }  // namespace
