@@ -136,10 +136,14 @@ RoomRuling judge_room(const Predicament& run) {
   if (find([&](const Shortage& each) { return would_fit_without_checkpoint(run, each); }) != nullptr) {
     return GiveUpCheckpoint{};
   }
+  const auto cannot_be_second = [&](const Shortage& each) {
+    return each.of == kCopies && run.members.size() == 2 &&
+           capacity_of(run, each.host) < total_length(run.history.ledger.results()) + kLastDiskReserve;
+  };
   // Older copies go wherever there is room, so a host that is still given some has what no other could keep.
-  // But of two hosts, each is given all.
+  // But of two hosts, each is given all the records.
   if (const Shortage* shortage = find([&](const Shortage& each) {
-        return (each.of == kRecords || each.of == kFinalFiles || (each.of == kCopies && run.members.size() == 2)) &&
+        return (each.of == kRecords || each.of == kFinalFiles || cannot_be_second(each)) &&
                can_do_without(run, each.host, !run.policy.repeatable);
       })) {
     return LeaveOut{shortage->host, shortage->reason, true};

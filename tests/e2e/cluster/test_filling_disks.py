@@ -2,8 +2,6 @@
 
 import subprocess
 
-import pytest
-
 from support.harness import PROGRAMS, wait_for
 
 
@@ -48,7 +46,6 @@ def test_guests_are_parted_if_no_other_disk_could_take_all_of_their_final_files(
     assert run.wait().summary["copies"] == 2 and "lost host" not in run.said
 
 
-@pytest.mark.xfail(strict=True, reason="what is repeated is logged again, beside the records that were saved")
 def test_records_that_are_repeated_take_no_further_room(simclock, make_rig):
     rig = make_rig(2)
     for host in rig.hosts:
@@ -59,4 +56,10 @@ def test_records_that_are_repeated_take_no_further_room(simclock, make_rig):
         wait_for(lambda: any(line["saved_until_ns"] == 2e9 for line in run.progress), "the gate")
         run.process.kill()
         run.process.wait()
-    rig.resume(run.dir).wait()
+    resumed = rig.resume(run.dir).wait()
+    plain = simclock.run(scenario)
+    collected = rig.collect(simclock.fresh_path("collected"), run=resumed.summary["run"]).wait()
+    for each in resumed, collected:
+        assert each.digest == plain.digest
+        assert (each.dir / "guests/g/stdout").read_bytes() == (plain.dir / "guests/g/stdout").read_bytes()
+        each.verify()

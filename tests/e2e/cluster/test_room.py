@@ -264,9 +264,9 @@ def test_a_run_whose_hosts_have_no_room_to_vote_has_that_for_its_cause(simclock,
 
 
 def test_files_may_have_the_room_that_a_lasting_checkpoint_has_left(simclock, make_rig, hoarders):
-    # The checkpoint leaves about 53 MiB. Without one, files would have to leave 31.
-    scenario = hoarders(1, memory=135, files=60, later=36, cpu="measured")
-    with checkpointed(simclock, small_disks(make_rig, 1, "250m"), scenario) as run:
+    # The checkpoint leaves about 105 MiB. Without one, files would have to leave 50.
+    scenario = hoarders(1, memory=230, files=60, later=80, cpu="measured")
+    with checkpointed(simclock, small_disks(make_rig, 1, "400m"), scenario) as run:
         pass
     assert run.wait().summary["recoveries"] == []
 

@@ -154,7 +154,7 @@ std::vector<TapeSegment> record(const Story& story, const Epoch& epoch) {
   const Instant drained = std::max(story.end, story.packets.empty() ? kStart : story.packets.back().arrival + 1ns);
   for (uint32_t worker = 0; worker < epoch.workers.size(); ++worker) {
     const std::vector<GuestId>& guests = epoch.workers[worker];
-    Recorder recorder(story.scenario, guests, epoch.from);
+    Recorder recorder(story.scenario, guests, epoch.from, epoch.abridged_until);
     const auto cut = [&](Instant until) { segments.push_back({{epoch.number, worker}, recorder.take_segment(until)}); };
     Instant start = epoch.from;
     for (int count = 1; start < std::min(drained, epoch.until); start += kInterval, ++count) {
@@ -168,7 +168,7 @@ std::vector<TapeSegment> record(const Story& story, const Epoch& epoch) {
         recorder.ends_at(story.end);
       }
       recorder.close_interval(start);
-      if (count % epoch.intervals_in_segment == 0) {
+      if (count % epoch.intervals_in_segment == 0 || recorder.abridged_until() == start + kInterval) {
         cut(start + kInterval);
       }
     }

@@ -76,6 +76,7 @@ struct Epoch {
   Instant until = kNever;
   int intervals_in_segment = 2;
   bool early_segments = false;  // Also cut one in the middle of each interval.
+  Instant abridged_until;
 };
 
 struct TapeSegment {
