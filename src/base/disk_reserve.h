@@ -29,8 +29,7 @@ enum class RoomFor : uint8_t {
 inline constexpr uint64_t kDiskReserve = 24 << 20;
 inline constexpr uint64_t kLastDiskReserve = 8 << 20;
 inline constexpr uint64_t kVotesDiskReserve = 3 << 20;
-// With less, a host cannot be relied on to vote. No writer that asks goes so far, so something else has filled the
-// disk.
+// With less, a host cannot be relied on to vote.
 inline constexpr uint64_t kLeastDiskToVote = 1 << 20;
 
 // A file system that does not tell its size has no limit. One that is running out of inodes shows less room.

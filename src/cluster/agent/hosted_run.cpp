@@ -352,7 +352,7 @@ void HostedRun::save(const Assignment& assignment, const Vote& vote) {
     throw std::runtime_error("its data folder was removed, damaged or rolled back");
   }
   vote_room_.use_for(
-      store_.folder(), [&] { vote_file_.save(assignment.session->host, vote); }, [this] { janitor_.drain(); });
+      store_, [&] { vote_file_.save(assignment.session->host, vote); }, [this] { janitor_.drain(); });
 }
 
 void HostedRun::commit(Work& work, const Commit& order) {

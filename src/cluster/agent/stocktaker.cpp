@@ -114,6 +114,7 @@ Stock Stocktaker::take_stock() {
 }
 
 void Stocktaker::tell(const Assignment& listener, bool has_refused_files) {
+  has_refused_files ? store_.note_refusal() : void();
   try {
     Stock stock = take_stock();
     stock.has_refused_files = has_refused_files;
@@ -130,12 +131,11 @@ void Stocktaker::note_failure(const std::exception& error) {
 }
 
 Trouble Stocktaker::trouble_for(const std::exception& error) {
-  // A host that cannot vote can take no part in making room.
-  if (!is_lack_of_room(error) || disk_space(store_.folder()).free_bytes < kLeastDiskToVote) {
-    return trouble_with_disk(error);
-  }
   note_failure(error);
-  return {Trouble::Kind::kShortForRecords, error.what()};
+  // A host that cannot vote can take no part in making room.
+  return is_lack_of_room(error) && !store_.is_filled_by_others()
+             ? Trouble{Trouble::Kind::kShortForRecords, error.what()}
+             : trouble_with_disk(error);
 }
 
 void Stocktaker::keep_telling() {

@@ -90,6 +90,13 @@ Inventory FileStore::final_files() const {
   return files;
 }
 
+// Btrfs shows what has been written only once it is on the disk, so a run can pass the reserve there.
+void FileStore::note_refusal() { has_overshot_ = has_overshot_ || bytes_held_in(folder_) > kDiskReserve; }
+
+bool FileStore::is_filled_by_others() const {
+  return !has_overshot_ && disk_space(folder_).free_bytes < kLeastDiskToVote;
+}
+
 StreamHash FileStore::recall(const std::string& name, uint64_t length) {
   const auto stamp = stamp_of(path_inside(folder_, name));
   const std::scoped_lock lock(mutex_);
@@ -305,6 +312,7 @@ void FileStore::detach(const std::string& name) const {
 }
 
 void FileStore::begin_epoch(Epoch epoch) {
+  has_overshot_ = has_overshot_ && disk_space(folder_).free_bytes < kDiskReserve;
   const std::scoped_lock lock(mutex_);
   // The log that a rehearsal of this epoch began goes on as it is. A host that returns to the epoch has fallen behind.
   const std::string prefix = fs::path(kLogsFolder) / epoch.name();

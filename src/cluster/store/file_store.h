@@ -43,6 +43,11 @@ class FileStore {
   [[nodiscard]] Inventory inventory() const;
   [[nodiscard]] Inventory final_files() const;
 
+  // The disk has refused a write that the account had allowed.
+  void note_refusal();
+  // It has too little room for a vote, and that is not the run's doing.
+  [[nodiscard]] bool is_filled_by_others() const;
+
   // From now on, pieces of checkpoints get parity too. A run that repeats needs none, since it can go back to time 0.
   void guard_pieces() { guards_pieces_ = true; }
 
@@ -121,6 +126,7 @@ class FileStore {
   std::map<std::string, Checked> checked_;
   std::set<std::string> copies_;
   std::string growing_;  // How the names of this epoch's logs begin.
+  std::atomic<bool> has_overshot_ = false;
   std::atomic<uint64_t> being_freed_ = 0;
   std::atomic<bool> guards_pieces_ = false;
 };

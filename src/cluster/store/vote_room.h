@@ -1,9 +1,9 @@
 #pragma once
 
-#include <filesystem>
 #include <functional>
 
 #include "base/file_descriptor.h"
+#include "cluster/store/file_store.h"
 
 namespace simclock::cluster {
 
@@ -12,8 +12,7 @@ namespace simclock::cluster {
 class VoteRoom {
  public:
   // If `save` fails for a lack of room, it is called again with the room that was held, and after `await_removals`.
-  void use_for(const std::filesystem::path& folder, const std::function<void()>& save,
-               const std::function<void()>& await_removals);
+  void use_for(const FileStore& store, const std::function<void()>& save, const std::function<void()>& await_removals);
   void give_up() { file_ = {}; }
 
  private:

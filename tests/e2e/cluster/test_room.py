@@ -197,15 +197,17 @@ SHOWS_MORE_ROOM = """
 int statvfs(const char* path, struct statvfs* disk) {
   const int result = ((int (*)(const char*, struct statvfs*))dlsym(RTLD_NEXT, "statvfs"))(path, disk);
   disk->f_blocks += 1 << 20;
-  disk->f_bavail += 1 << 20;
+  disk->f_bavail += disk->f_bavail > 0 || !SHOWS_WHEN_FULL ? 1 << 20 : 0;
   return result;
 }
 """
 
 
-def with_quota(rig, size):
+def with_quota(rig, size, shows_when_full=False):
     """As under a quota, host0's disk refuses more than that while it shows gigabytes of room."""
-    library = rig.tool.folder / compile_c(rig.tool, SHOWS_MORE_ROOM, "-shared", "-fPIC")
+    library = rig.tool.folder / compile_c(
+        rig.tool, SHOWS_MORE_ROOM, "-shared", "-fPIC", f"-DSHOWS_WHEN_FULL={shows_when_full:d}"
+    )
     rig.kill_agent(0)
     rig.resize_disk(0, size)
     rig.start_agent(0, ["env", f"LD_PRELOAD={library}"])
@@ -246,6 +248,13 @@ def test_a_checkpoint_gives_way_to_records_under_a_quota(simclock, make_rig, hoa
         pass
     assert run.wait().digest == simclock.run(scenario).digest
     assert any("it was given up" in warning for warning in run.warnings) and "lost host" not in run.said
+
+
+def test_a_disk_that_shows_late_that_the_run_has_filled_it_is_short_of_room(make_rig):
+    scenario = {"duration": "99s", "guests": {"g": {"run": TALKER.format(60), "cpu": "free"}}}
+    rig = with_quota(make_rig(1), "40m", shows_when_full=True)
+    run = rig.start(scenario, checkpoint_every="1h", host_timeout="1h").wait(status=1, timeout=100)
+    assert "does not fit" in run.summary["reason"] and states(run) == ["member"]
 
 
 def test_a_lack_of_inodes_is_a_lack_of_room(make_rig, hoarders):
