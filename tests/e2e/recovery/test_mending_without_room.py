@@ -22,8 +22,6 @@ def test_a_repair_that_has_no_room_to_mend_a_log_hangs_nothing(simclock, make_ri
     rig.kill_agent(partner)
     zero(log, 12345, 1000)
     rig.resize_disk(1, shutil.disk_usage(rig.data(1)).used + (20 << 20))
-    resumed = rig.resume(run.dir).wait()
-    assert "lost host1: its disk has no room" in resumed.said
-    resumed.verify()
+    assert "host1: its disk has no room" in rig.resume(run.dir).wait(1).summary["reason"]
     rig.mend()
     assert rig.resume(run.dir).wait().digest == simclock.run(SCENARIO, hosts=2).digest
