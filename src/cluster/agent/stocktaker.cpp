@@ -90,15 +90,12 @@ Stock Stocktaker::take_stock() {
       .disk = mix64(capacity.machine) ^ folder.st_dev,
       .disk_size_bytes = space.size_bytes,
       .disk_free_bytes = space.free_bytes,
-      .passing_bytes = store_.scratch_bytes(),
+      .passing_bytes = store_.passing_bytes(),
       .unlisted_bytes = bytes_held_in(store_.folder() / kSentFolder) + bytes_held_in(store_.folder() / kDeputysFolder),
       .memory_free_bytes = capacity.memory_bytes,
       .memory_held_bytes = seen.are_gone ? 0 : seen.memory_bytes,
       .memory_before_bytes = seen.free_at_start,
       .clock = seen.clock};
-  for (const std::string& checkpoint : store_.unfinished_checkpoints()) {
-    stock.passing_bytes += bytes_taken_by(store_.folder() / checkpoint);
-  }
   // What has been removed since the first look is in none of these sums.
   stock.disk_free_bytes = std::max(stock.disk_free_bytes, disk_space(store_.folder()).free_bytes);
   double all_weights = 0;

@@ -94,7 +94,15 @@ Inventory FileStore::final_files() const {
 void FileStore::note_refusal() { has_overshot_ = has_overshot_ || bytes_held_in(folder_) > kDiskReserve; }
 
 bool FileStore::is_filled_by_others() const {
-  return !has_overshot_ && disk_space(folder_).free_bytes < kLeastDiskToVote;
+  return passing_bytes() <= kDiskReserve && !has_overshot_ && disk_space(folder_).free_bytes < kLeastDiskToVote;
+}
+
+uint64_t FileStore::passing_bytes() const {
+  uint64_t bytes = scratch_bytes();
+  for (const std::string& checkpoint : unfinished_checkpoints()) {
+    bytes += bytes_taken_by(folder_ / checkpoint);
+  }
+  return bytes;
 }
 
 StreamHash FileStore::recall(const std::string& name, uint64_t length) {

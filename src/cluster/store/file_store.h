@@ -45,8 +45,10 @@ class FileStore {
 
   // The disk has refused a write that the account had allowed.
   void note_refusal();
-  // It has too little room for a vote, and that is not the run's doing.
+  // It has too little room for a vote, that is not the run's doing, and the end of the epoch would free little.
   [[nodiscard]] bool is_filled_by_others() const;
+  // As in a Stock.
+  [[nodiscard]] uint64_t passing_bytes() const;
 
   // From now on, pieces of checkpoints get parity too. A run that repeats needs none, since it can go back to time 0.
   void guard_pieces() { guards_pieces_ = true; }
