@@ -23,4 +23,4 @@ A program that exits with 1 at its first start, and never listens, has the recor
 
 The first plan had only that. A loop whose later starts all fail would then be up between two failures, so the judge keeps a second `Career` for each server, in which a program's failure ends a life and its return begins one. It is the rule for `restart`, unchanged.
 
-The 23 scripts in `test_wrapped_servers.py` are the measure: 12 are sound, and 11 are not.
+The 23 scripts in `test_wrapped_servers.py` are the measure: 11 are sound, and 12 are not.

@@ -228,11 +228,16 @@ def test_reports_are_heard_that_mv_copies_from_memory(simclock, kind):
     assert finding(simclock, beside_a_sound_client(shell(script, kind=kind))).startswith("passed")
 
 
-# It finds its outlet as the SDKs do.
+# It finds its outlet as the SDKs do. Those for Go and C++ ask after the library, and those for Python and Rust load it.
 SEEKER = """
-import os, sys
+import ctypes, os, sys
+def loads(library):
+    try:
+        return ctypes.CDLL(library)
+    except OSError:
+        return None
 {}
-if not os.path.exists("/usr/lib/libvoidstar.so") and (path := os.getenv("ANTITHESIS_SDK_LOCAL_OUTPUT")):
+if not {}("/usr/lib/libvoidstar.so") and (path := os.getenv("ANTITHESIS_SDK_LOCAL_OUTPUT")):
     open(path, "a").write(sys.argv[1])
 """
 
@@ -250,6 +255,7 @@ if not os.path.exists("/usr/lib/libvoidstar.so") and (path := os.getenv("ANTITHE
     ],
     ids=["kept", "nothing to say", "dropped", "changed"],
 )
-def test_an_sdk_that_finds_no_outlet_is_not_heard(simclock, kind, deed, outcome):
-    program = ["/usr/bin/python3", "-BS", "-c", SEEKER.format(deed), assertion("Always", "a", False) + "\n"]
+@pytest.mark.parametrize("look", ["os.path.exists", "loads"])
+def test_an_sdk_that_finds_no_outlet_is_not_heard(simclock, kind, look, deed, outcome):
+    program = ["/usr/bin/python3", "-BS", "-c", SEEKER.format(deed, look), assertion("Always", "a", False) + "\n"]
     assert finding(simclock, beside_a_sound_client({"run": program, "kind": kind})).startswith(outcome)

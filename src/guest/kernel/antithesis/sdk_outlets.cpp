@@ -50,6 +50,9 @@ std::shared_ptr<Node> sdk_outlet_for(Process& process, std::string_view path, in
     return nullptr;
   }
   if ((flags & O_ACCMODE) == O_RDONLY) {
+    if (found == nullptr) {
+      note_missing_file(process, path);
+    }
     return found != nullptr && last_name_of(path) == "libvoidstar.so" ? make_voidstar(process.kernel()) : nullptr;
   }
   if (last_name_of(path) != kReportsFile && (found == nullptr || found->name() != kReportsFile)) {

@@ -22,8 +22,8 @@ void add_sdk_variables(const Kernel& kernel, std::vector<std::string>& environme
 // `found`, but a report is taken even where no file could be made for it.
 std::shared_ptr<Node> sdk_outlet_for(Process& process, std::string_view path, int flags, const Node* found);
 
-// For a path that a program has asked after in vain. Every SDK looks for the library before it reads the variable, so
-// the records show one that then finds no outlet, as when its program has dropped the variable.
+// For a path that a program has asked after or opened in vain. Every SDK looks for the library before it reads the
+// variable, so the records show one that then finds no outlet, as when its program has dropped the variable.
 void note_missing_file(Process& process, std::string_view path);
 void note_opened_outlet(Process& process);
 

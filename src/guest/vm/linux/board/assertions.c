@@ -144,6 +144,9 @@ struct file* simclock_sdk_outlet_for(const char* path, int flags, struct file* o
   if (!simclock_takes_assertions || (flags & (O_PATH | O_DIRECTORY))) {
     return opened;
   }
+  if (is_read && PTR_ERR_OR_ZERO(opened) == -ENOENT) {
+    simclock_note_missing(path);
+  }
   if (is_read ? IS_ERR(opened) || strcmp(kbasename(path), "libvoidstar.so") != 0
               : !names_reports(path) && (IS_ERR(opened) || !is_file_of_reports(opened))) {
     return opened;
