@@ -12,7 +12,7 @@ A script that outlives its server kept the server "up". But masters lose and rep
 | Those, but not below a listener; bare forks once they are orphans; and any that has listened | Built. |
 
 An exit status counts only for a command that has listened or crashed, in any life. That catches the commonest case: a store that ran, was killed, and exits with 1 as it replays its log.
-A program that exits with 1 at its first start, and never listens, has the records of a `grep` that finds nothing. A `ready` tells them apart.
+A program that exits with 1 at its first start, and never listens, has the records of a `grep` that finds nothing. A `ready` tells them apart. Without one it still counts as up, which is a known issue.
 
 ## When it is back
 | Option | Outcome |

@@ -34,3 +34,11 @@ def test_the_records_do_not_show_such_a_buffer(simclock):
         return simclock.run(checked({"c": client})).digest
 
     assert digest_with("s/stale/stale/p") == digest_with("s/stale/sound/p")
+
+
+@open_bug("an exit before any listening looks like that of a `grep` that finds nothing")
+def test_a_wrapped_server_that_exits_before_it_listens_is_down(simclock):
+    server = shell("sh -c 'exit 1'; sleep 99", expect="running")
+    with on_the_way():
+        found = finding(simclock, checked({"server": server, "c": shell("true")}))
+    assert not found.startswith("passed")

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 
 #include "events/timeline.h"
 #include "records/analysis/history.h"
@@ -28,7 +29,9 @@ bool may_have_failed(const SavedRun& run) try {
 // An `exec` is noted only as its command starts, or can no longer start. A pause puts that off.
 bool has_had_time_to_start(Instant due, GuestId guest, const History& history, Instant end) {
   bool is_paused = false;
-  for (const PastOutcome& past : std::ranges::equal_range(history.outcomes, guest, {}, &PastOutcome::guest)) {
+  const std::span outcomes(std::ranges::lower_bound(history.outcomes, guest, {}, &PastOutcome::guest),
+                           std::ranges::upper_bound(history.outcomes, guest, {}, &PastOutcome::guest));
+  for (const PastOutcome& past : outcomes) {
     if (past.outcome != events::Outcome::kApplied || !past.event.is_outage()) {
       continue;
     }
