@@ -537,18 +537,18 @@ TEST(Age, CollectNamesTheMembersThatItsClusterFileLeavesOut) {
 TEST(Age, CollectCallsTheHostsThatAResumeElsewhereHasBrought) {
   for_each_seed(2, [](uint64_t) {
     Schedule schedule(2, 2);
-    last_long(schedule);
     Command& run = schedule.run();
-    await_saving(schedule, 3);
     ++run.interrupts;
-    schedule.finish(run);
-    schedule.guests.time_for_interval = 1ms;
+    ASSERT_FALSE(schedule.finish(run).ended);
     schedule.cluster_file = cluster_file_of({0, 1, schedule.add_host()});
     schedule.expect_saved_to_the_end(schedule.resume());
     schedule.cluster_file = cluster_file_of({0, 1});
-    Command& collect = schedule.collect(&run.machine);
-    EXPECT_EQ(schedule.finish(collect).copies, schedule.ledger().copies());
-    EXPECT_FALSE(collect.has_said("host2"));
+    // Only a call to the host can put that right.
+    const std::string parity = parity_name(kSetupFile);
+    schedule.remove(2, parity);
+    ASSERT_FALSE(schedule.hosts[2]->disk.find(Audit::run_folder() + '/' + parity));
+    schedule.expect_saved_to_the_end(schedule.collect(&run.machine));
+    EXPECT_TRUE(schedule.hosts[2]->disk.find(Audit::run_folder() + '/' + parity));
   });
 }
 

@@ -151,7 +151,12 @@ def test_the_summary_counts_the_copies_that_are_left(simclock):
 
 def test_collect_finds_that_a_third_copy_has_gone(simclock):
     run = simclock.run(TICKERS, hosts=3, copies=3, cores=1)
-    next(run.dir.glob("agents/host2/runs/*/records/*-host0.log")).unlink()
+    log = next(run.dir.glob("agents/host2/runs/*/records/*-host0.log"))
+    log.unlink()
+    assert "made again on host2" in simclock("collect", run.dir).stderr
+    assert run.summary["copies"] == 3
+    log.unlink()
+    (log / "in-the-way").mkdir(parents=True)
     assert "only host0, host1 still have" in simclock("collect", run.dir).stderr
     assert run.summary["copies"] == 2
 

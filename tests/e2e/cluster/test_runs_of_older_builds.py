@@ -7,6 +7,7 @@ import shutil
 import pytest
 
 from support.harness import PATIENCE, SIMCLOCK
+from support.open_bugs import on_the_way, open_bug
 from support.recovering import until
 from support.releases import OF_0_12_0, OF_0_13_0, OF_0_14_0, OF_0_15_0, OF_0_16_0, OF_0_17_0, RELEASED
 from support.rig import DESKS
@@ -131,3 +132,15 @@ def test_a_detached_run_of_another_build_can_be_discarded(simclock, make_rig):
         folder = rig.start(TICKERS, detach=True, host_timeout="1h").wait().dir
         assert with_another_build(simclock, rig, "discard", folder, "--yes") == 0
     assert not any(list(rig.data(host).glob("runs/*")) for host in rig.hosts)
+
+
+@open_bug("only the run's own build can give a host the run's ledger")
+def test_an_emptied_host_gets_its_copies_again_after_an_upgrade(simclock, make_rig):
+    with on_the_way():
+        rig = make_rig(2)
+        run = rig.start({"duration": "1s", "guests": {"g": {"run": "date"}}}).wait()
+        rig.kill_agent(1)
+        shutil.rmtree(rig.data(1) / "runs" / run.summary["run"])
+        rig.start_agent(1)
+        assert with_another_build(simclock, rig, "collect", run.dir) == 0
+    assert run.summary["copies"] == 2

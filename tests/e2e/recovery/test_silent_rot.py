@@ -54,7 +54,8 @@ def test_resume_goes_on_from_last_copies_that_are_damaged(simclock, make_rig, lo
             zero(log, (1 << 20) + 12345, 50_000)
     resumed = rig.resume(simclock.fresh_path("results"), run=run.summary["run"]).wait()
     assert resumed.digest == simclock.run(noisy()).digest and resumed.summary["copies"] == 2
-    assert "still has" not in rig.collect(resumed.dir).wait().said
+    said = rig.collect(resumed.dir).wait().said
+    assert "still has" not in said and "made again" not in said
 
 
 def test_damage_that_is_past_mending_gives_an_error_and_no_wrong_records(simclock):
