@@ -14,4 +14,4 @@ A reader takes each guest's interval from the earliest epoch, so it never showed
 **Only where room is scarce.** A whole repeat can stand in for an earlier log that is lost, and release 0.17.0 can read it. So segments keep version 12, and only abridged ones have 13.
 The rule is that the logs take over 8 MiB, and over a quarter of what some member has free.
 
-**What is left.** Workers that survive a fault log again what their agent has kept in memory, and that is not abridged. If it does not fit, the run takes one more recovery, which is.
+**Survivors.** Workers that survive a fault log again what their agent has kept in memory, and that is not abridged. If it would take over an eighth of what is free, they start from the checkpoint too.

@@ -19,6 +19,7 @@ class KeptRecords {
   void add(engine::Recorded& recorded);
   void forget_before(Instant checkpoint);
   [[nodiscard]] bool has_all_since(Instant checkpoint) const;
+  [[nodiscard]] uint64_t bytes() const { return bytes_; }
   void begin_new_tapes(const std::function<void(engine::Recorded)>& append);
 
  private:

@@ -34,6 +34,7 @@ constexpr uint64_t kKeptTrafficInFreeMemory = 3;
 // Of what is free at the start.
 constexpr uint64_t kKeptRecordsInFreeMemory = 64;
 constexpr uint64_t kMostKeptRecords = 512 << 20;
+constexpr uint64_t kReloggedInFreeDisk = 8;
 
 uint64_t memory_for_spools() { return measure_capacity({}).memory_bytes / kSpoolsInFreeMemory; }
 
@@ -164,6 +165,11 @@ bool Runner::move_to(Workplace& workplace, const Start& start) {
   }
   if (engine_ == nullptr || !is_sound_ || !std::ranges::includes(replaced_, out_of_reach_) ||
       !kept_.has_all_since(start.from.at)) {
+    return false;
+  }
+  // What is kept would be logged again as it is, and copied, where new workers would abridge it.
+  if (start.abridged_until > start.from.at &&
+      kept_.bytes() > room_for(RoomFor::kRecords, store_.folder()) / kReloggedInFreeDisk) {
     return false;
   }
   workplace_ = &workplace;

@@ -129,8 +129,7 @@ RoomRuling judge_room(const Predicament& run) {
   }
   // A disk that other things have filled is not worth the checkpoint.
   if (const Shortage* shortage = find([&](const Shortage& each) {
-        return (each.of == kCopies || each.of == kRecords) && run.stocks.is_filled_by_others(each.host) &&
-               can_do_without(run, each.host, true);
+        return each.of == kCopies && run.stocks.is_filled_by_others(each.host) && can_do_without(run, each.host, true);
       })) {
     return LeaveOut{shortage->host, shortage->reason, true};
   }

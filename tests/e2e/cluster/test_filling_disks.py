@@ -1,5 +1,6 @@
 """A disk that fills while the others have room."""
 
+import re
 import subprocess
 
 from support.harness import PROGRAMS, wait_for
@@ -63,3 +64,21 @@ def test_records_that_are_repeated_take_no_further_room(simclock, make_rig):
         assert each.digest == plain.digest
         assert (each.dir / "guests/g/stdout").read_bytes() == (plain.dir / "guests/g/stdout").read_bytes()
         each.verify()
+
+
+def test_a_lost_hosts_records_are_not_logged_again_on_full_disks(simclock, make_rig):
+    rig = make_rig(3)
+    script = "head -c 12M /dev/urandom; for n in $(seq 30); do ping -c 1 g{{(index + 1) % count}}; sleep 0.1; done"
+    guests = {"count": 3, "run": ["sh", "-c", script], "cpu": "free", "access": {"latency": "40ms"}}
+    scenario = {"duration": "9s", "guests": {"g": guests}}
+    with simclock.held_at(2):
+        run = rig.start(scenario, checkpoint_every="1h", host_timeout="1h")
+        wait_for(lambda: any(line["saved_until_ns"] >= 1.5e9 for line in run.progress), "the gate")
+        rig.pause(2)
+        for host in 0, 1:
+            rig.resize_disk(host, "56m")
+        rig.kill_agent(2)
+    plain = simclock.run(scenario)
+    assert not re.search("would fill|no room", str(run.wait().summary["recoveries"])) and run.summary["copies"] == 2
+    assert run.digest == plain.digest and run.trace() == plain.trace() and len(plain.trace()) > 100
+    run.verify()
