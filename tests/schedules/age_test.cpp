@@ -444,6 +444,36 @@ TEST(Age, AnArchiveThatIsAheadOfANewRunServesItAndKeepsTheOldResultsApart) {
   });
 }
 
+TEST(Age, ANewRunBeginsInAnArchiveThatHasWhatALostHostRecordedAlone) {
+  for_each_seed(4, [](uint64_t) {
+    Schedule schedule(2, 2);
+    last_long(schedule);
+    schedule.guests.repeat = false;
+    const Archives archives = free_into_two(schedule);
+    schedule.crash(1);
+    schedule.run_until([&] { return schedule.ledger().shown_until > schedule.ledger().saved_until + 1s; });
+    const Summary alone = schedule.finish(schedule.collect(&archives.one));
+    ASSERT_GT(alone.virtual_seconds, in_seconds(Duration(alone.saved_until_ns)));
+    const std::string output = archives.one.disk.find(in_results("guests/toy0/stdout"))->bytes;
+    schedule.crash(0);
+    schedule.wipe(0);
+    schedule.heal();
+    schedule.audit.follows_hosts = false;
+    schedule.audit.may_fork = true;
+    schedule.guests.time_for_interval = 1ms;
+    Command& resume = schedule.start_command(
+        &archives.one, [](const Invocation& invocation) { return resume_run(invocation, {.as_new_run = true}); });
+    schedule.expect_saved_to_the_end(resume);
+    EXPECT_TRUE(resume.has_said("that run's results are now in"));
+    EXPECT_EQ(std::ranges::count_if(archives.one.disk.files_under(kResults),
+                                    [&](const auto& file) {
+                                      return file.first.starts_with("run-") &&
+                                             file.first.ends_with("guests/toy0/stdout") && file.second->bytes == output;
+                                    }),
+              1);
+  });
+}
+
 TEST(Age, AnEndedRunIsNotLeftToItsHostsForHavingItsCopiesMade) {
   for_each_seed(2, [](uint64_t) {
     Schedule schedule(3, 3);

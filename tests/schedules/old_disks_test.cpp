@@ -412,6 +412,124 @@ TEST(OldDisks, ResumeGoesOnFromAWholeHistoryIfTheLongerHasLostALog) {
   });
 }
 
+TEST(OldDisks, ADetachedRunGoesOnFromAWholeHistoryIfTheLongerHasLostALog) {
+  for_each_seed(6, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    make_long(schedule);
+    schedule.guests.repeat = true;
+    schedule.audit.may_fork = true;
+    schedule.chance_of_a_trial = 0;  // What the first history saved is gone.
+    detach(schedule);
+    await_saving(schedule, 3);
+    const HostId ahead = seed % 3;
+    Hosts restored{0, 1, 2};
+    restored.erase(ahead);
+    std::map<HostId, Disk::File> snapshots;
+    std::ranges::for_each(restored, [&](HostId host) { snapshots[host] = schedule.hosts[host]->disk.back_up(); });
+    schedule.run_until([&] { return schedule.ledger().announceable_until > records::start_of(80); });
+    schedule.cut_all_power();
+    schedule.remove(ahead, kLogsFolder);
+    std::ranges::for_each(restored, [&](HostId host) { schedule.roll_back(host, snapshots[host]); });
+    std::ranges::for_each(restored, [&](HostId host) { schedule.start_agent(host); });
+    ASSERT_TRUE(schedule.run_until([&] { return schedule.ledger().members() == restored; }));
+    await_saving(schedule, 2);
+    await_saving(schedule, 2);
+    if (seed >= 3) {
+      schedule.cut_all_power();
+    }
+    schedule.heal();
+    ASSERT_TRUE(schedule.run_until([&] { return has_set_a_history_aside(schedule, ahead); }, 20s));
+    EXPECT_EQ(schedule.finish(stop(schedule)).reason, "");
+    EXPECT_LT(schedule.ledger().saved_until, records::start_of(80));
+    schedule.guests.time_for_interval = 4ms;
+    schedule.expect_saved_to_the_end(schedule.resume());
+  });
+}
+
+// host1 passes a ledger on to host0, without the logs, and is rolled back. host2 has the other copy but never heard of
+// that ledger, so it cuts the logs back as it goes on with host1. Returns what is saved.
+Instant cut_logs_that_a_newer_ledger_names(Schedule& schedule) {
+  make_long(schedule);
+  schedule.audit.may_fork = true;
+  schedule.chance_of_a_trial = 0;
+  Command& first = schedule.run();
+  const Disk::File snapshot = schedule.hosts[1]->disk.back_up();
+  schedule.kill_agent(0);
+  await_saving(schedule, 2);
+  await_saving(schedule, 2);
+  std::optional<Version> unheard;
+  schedule.on_order = [&, logs = schedule.ledger().logs_by_epoch.back().logs](const Order& order) {
+    if (const auto* commit = std::get_if<Commit>(&order.body);
+        commit != nullptr && !unheard && commit->ledger.logs_by_epoch.back().logs != logs) {
+      unheard = commit->ledger.version;
+      schedule.pause(*schedule.agents[2], 1h);
+    }
+  };
+  const auto version_on = [&](HostId host) { return Audit::vote_of(*schedule.hosts[host]).version(); };
+  EXPECT_TRUE(schedule.run_until([&] { return version_on(1) == unheard; }));
+  schedule.on_order = [](const Order&) {};
+  schedule.crash(first);
+  schedule.kill_agent(2);
+  schedule.end_faults();
+  schedule.guests.gate = kStart;
+
+  // Twice, so that its epoch is the later one.
+  schedule.delay_of = [](const Notice& notice) { return std::holds_alternative<Accepted>(notice.body) ? 1h : 0h; };
+  for (int tries = 0; tries < 2; ++tries) {
+    schedule.start_agent(0);
+    schedule.start_agent(1);
+    schedule.run_for(1s);
+    const Version before = version_on(0);
+    Command& second = schedule.resume();
+    EXPECT_TRUE(schedule.run_until([&] { return version_on(0) > before; }));
+    schedule.crash(second);
+    schedule.kill_agent(0);
+    schedule.kill_agent(1);
+  }
+  schedule.delay_of = [](const Notice&) { return Duration{}; };
+  schedule.remove(0, "records/" + unheard.value().epoch.name());  // It may have been quick to fetch them.
+
+  schedule.roll_back(1, snapshot);
+  schedule.start_agent(1);
+  schedule.start_agent(2);
+  schedule.run_for(1s);
+  Command& third = schedule.resume();
+  EXPECT_TRUE(schedule.run_until_next<Prune>()) << third.summary.reason;
+  schedule.run_for(500ms);
+  schedule.heal();
+  schedule.guests.gate = kNever;
+  EXPECT_GT(version_on(0), version_on(2));
+  const Vote newest = Audit::vote_of(*schedule.hosts[0]);
+  EXPECT_TRUE(std::ranges::any_of(newest.ledger().logs(), [&](const StoredFile& log) {
+    const Disk::File copy = schedule.hosts[2]->disk.find(Audit::run_folder() + '/' + log.name);
+    return !copy || hash64(as_view(copy->bytes.substr(0, log.length))) != log.checksum;
+  }));
+  return schedule.audit.saved_until();
+}
+
+TEST(OldDisks, ALedgerThatSavedNoMoreAndHasLostALogGivesWayToAWholeOne) {
+  for_each_seed(8, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    schedule.guests.repeat = seed % 4 == 0;
+    const Instant saved = cut_logs_that_a_newer_ledger_names(schedule);
+    const Summary& collected = schedule.finish(schedule.collect());
+    EXPECT_EQ(collected.status, "interrupted") << collected.reason;
+    EXPECT_GE(collected.saved_until_ns, to_ns(saved));
+    const bool as_new_run = seed % 2 == 1;
+    schedule.audit.follows_hosts = !as_new_run;
+    Command& resumed = schedule.start_command(nullptr, [=](const Invocation& invocation) {
+      return resume_run(invocation, {.run = kRun, .as_new_run = as_new_run});
+    });
+    if (!as_new_run) {
+      EXPECT_TRUE(schedule.run_until([&] { return resumed.summary.saved_until_ns > to_ns(saved); }));
+      await_saving(schedule, 3);
+      EXPECT_FALSE(schedule.ledger().outcome);
+    }
+    schedule.guests.time_for_interval = 4ms;
+    schedule.expect_saved_to_the_end(resumed);
+  });
+}
+
 TEST(OldDisks, StopDoesNotSucceedOnOneOfTwoThatMayBeOld) {
   for_each_seed(2, [](uint64_t) {
     Schedule schedule(3, 3);

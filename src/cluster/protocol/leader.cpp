@@ -40,7 +40,9 @@ void Leader::on_connected(HostId host, uint32_t machine, const Vote& vote) {
   if (const History* own = scene().history; verdict_ || (own != nullptr && !meet(host, vote, own->ledger))) {
     return;
   }
-  if (!election_ && !driver_) {
+  if (!has_led() && vote.accepted && policy_.passed_over.contains(vote.version())) {
+    keep_out(host, "it has another history, which has lost a file");
+  } else if (!election_ && !driver_) {
     votes_at_start_[host] = vote;
   } else if (election_ && vote.promised > epoch_) {
     call_election(true);
@@ -63,23 +65,30 @@ bool Leader::meet(HostId host, const Vote& vote, const Ledger& own) {
     return false;
   }
   compare_histories(own, {{host, vote}});
-  const bool is_outdone =
-      vote.accepted && own.version.epoch.coordinator == policy_.coordinator && prevails(vote.accepted->ledger, own);
-  const bool is_ahead = saved_apart && *saved_apart > proven_part_of(own).shown_until;
+  const bool is_passed_over = policy_.passed_over.contains(vote.version());
+  const bool is_outdone = vote.accepted && !is_passed_over && own.version.epoch.coordinator == policy_.coordinator &&
+                          prevails(vote.accepted->ledger, own);
+  // A deputy takes such a host in at once, or the caretakers and `stop` would go on heeding its ledger.
+  const bool is_ahead =
+      saved_apart && *saved_apart > proven_part_of(own).shown_until && !(is_passed_over && policy_.is_deputy);
   // A deputy leaves the other history to its successor. A command's folder has this one, so it records the rest again.
   if (policy_.is_deputy ? is_outdone || is_ahead : is_outdone && !is_of_other_history(vote, own)) {
     give_way_to(vote.version().epoch);
   } else if (is_ahead && !verdict_) {
-    roster_.of(host).refusal = "it has saved more of another history, and stays out until the run has come as far";
-    roster_.disconnect(host, true, now_);
-    if (election_) {
-      election_->forget(host);
-    } else if (membership_) {
-      membership_->forget(host);
-    }
-    io_.drop(host, roster_.of(host).refusal, kRestWhileKeptOut);
+    keep_out(host, "it has saved more of another history, and stays out until the run has come as far");
   }
   return !verdict_ && !is_ahead;
+}
+
+void Leader::keep_out(HostId host, const std::string& why) {
+  roster_.of(host).refusal = why;
+  roster_.disconnect(host, true, now_);
+  if (election_) {
+    election_->forget(host);
+  } else if (membership_) {
+    membership_->forget(host);
+  }
+  io_.drop(host, why, kRestWhileKeptOut);
 }
 
 // The coordinator that a user's command has come to replace may take that for a fault, and call elections of its own.

@@ -131,6 +131,7 @@ class Leader {
   [[nodiscard]] size_t hosts_to_search() const;
   // Returns whether the host may stay.
   bool meet(HostId host, const Vote& vote, const Ledger& own);
+  void keep_out(HostId host, const std::string& why);
   void give_way_to(Epoch rival);
   void compare_histories(const Ledger& ledger, const std::map<HostId, Vote>& votes);
   [[nodiscard]] Duration time_to_suspect() const;

@@ -111,6 +111,7 @@ struct Policy {
   bool is_deputy = false;  // It coordinates for the hosts, and so only while the run is left to them.
   // Of the ledger from which it has its hosts and settings.
   std::optional<std::pair<Version, Charter>> surveyed;
+  std::set<Version> passed_over;  // Ledgers that would prevail, of a history that has lost a file.
 };
 
 }  // namespace simclock::cluster

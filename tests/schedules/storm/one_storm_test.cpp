@@ -19,7 +19,7 @@ INSTANTIATE_TEST_SUITE_P(, TheStorm, testing::Range<uint64_t>(0, 6));
 
 // A seed takes another course once the protocol changes, so each also has a test of its own in the folder above.
 TEST(TheStormsSeeds, ThatOnceFailedPass) {
-  for (const uint64_t seed : {823247, 825501}) {
+  for (const uint64_t seed : {823247, 825501, 3305290, 3313805, 3317934}) {
     for_each_seed(
         1, [](uint64_t) { Storm().blow(); }, seed);
   }

@@ -159,7 +159,15 @@ void Storm::go_on_as_new_run() {
   const auto body = [](const Invocation& invocation) {
     return resume_run(invocation, {.run = kRun, .as_new_run = true});
   };
-  const Summary& summary = schedule_.finish(give(Verb::kCoordinate, nullptr, body, [](const Summary&) {}));
+  const auto go_on_at = [&](Machine* desk) {
+    return schedule_.finish(give(Verb::kCoordinate, desk, body, [](const Summary&) {}));
+  };
+  Summary summary = go_on_at(nullptr);
+  // An archive may have what a lost host recorded alone. The remedy that it then names must work.
+  if (!archive_.empty() && chronicle_.has_shown_unsaved &&
+      summary.reason.find("name a new folder") != std::string::npos) {
+    summary = go_on_at(&world_.add_machine("new"));
+  }
   EXPECT_TRUE(summary.status == "completed") << "`--as-new-run` fails: " << summary.reason;
 }
 

@@ -304,9 +304,6 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
     remember_file_of_reader(summary, invocation, site);
   }
   std::map<HostId, Vote> votes = testimonies_of(contacts);
-  // A folder keeps to the history that it has.
-  const auto log_of_other_history =
-      summary.virtual_seconds == 0 ? pass_over_broken_history(votes, contacts) : std::nullopt;
   const Summary before = summary;
   const std::optional<Ledger> guessed =
       newest_history(votes) ? std::nullopt : ledger_from_summary(summary, setup, contacts, site.address_book());
@@ -333,6 +330,13 @@ Summary collect_in(ResultsFolder& folder, const Invocation& invocation, Summary 
                           followed && setup.build == build_id());
   gatherer.reread_from_folder(followed.value_or(FolderLogs::Mark{}));
   gatherer.take_files_from(files_of_hosts(folder, site, contacts, setup));
+  std::optional<std::string> log_of_other_history;
+  // A folder keeps to the history that it has.
+  if (const auto broken = find_broken_history(votes, contacts, site.address_book());
+      broken && (broken->has_saved_more ? summary.virtual_seconds == 0 : !gatherer.conflict_with(broken->other))) {
+    votes = broken->left_out_of(std::move(votes));
+    log_of_other_history = broken->has_saved_more ? std::optional(broken->lost_file) : std::nullopt;
+  }
   Ledger ledger = guessed ? *guessed : choose_saved_ledger(votes, gatherer, summary);
   if (const auto lack = gatherer.lack_of_freed_records(ledger)) {
     throw std::runtime_error(*lack);

@@ -148,27 +148,19 @@ bool is_false_start(const ResultsFolder& folder, const fs::path& cluster_file) t
   return false;
 }
 
-// A run that repeats records again what a longer history has lost. That one's hosts are called later, and keep what
-// they have until the run has come as far.
-std::map<HostId, std::string> hosts_of_broken_history(const std::vector<Contact>& contacts,
-                                                      const RecordGatherer& gatherer) {
-  std::map<HostId, Vote> votes = votes_of(contacts);
-  const std::optional<std::string> log = pass_over_broken_history(votes, contacts);
-  const Ledger whole = newest_history(votes).value_or(History{}).ledger;
-  // A folder keeps to the history that it has, and may have that log.
-  if (!log || gatherer.conflict_with(whole)) {
-    return {};
+// Its hosts are called again once the run has begun without them.
+void pass_over(const BrokenHistory& broken, std::vector<Contact>& surveyed, Coordinator::Beginning& beginning) {
+  const std::string problem = "it has another history, in which " + describe_lost_file(broken.lost_file);
+  for (const HostId host : broken.hosts) {
+    const Vote& vote = surveyed[host].facts.vote;
+    beginning.passed_over.insert(vote.version());
+    beginning.rival_saved_until =
+        std::max({beginning.rival_saved_until.value_or(kStart), vote.ledger().saved_until, vote.confirmed_until});
+    surveyed[host] = {.problem = problem};
+    beginning.contacts[host].reject(problem);
   }
-  votes.clear();
-  std::map<HostId, std::string> problems;
-  for (const auto& [host, vote] : votes_of(contacts)) {
-    if (is_of_other_history(vote, whole)) {
-      problems[host] = "it has another history, in which " + describe_lost_file(*log);
-    } else {
-      votes[host] = vote;
-    }
-  }
-  return lacking_quorum(whole, votes) ? decltype(problems){} : problems;
+  // The other history's table of hosts may differ, without any coordinator changing it just now.
+  beginning.surveyed = std::pair(broken.other.version, broken.other.charter);
 }
 
 // `hosts add` notes a member there without touching the summary.
@@ -247,17 +239,13 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
                           !resumption.as_new_run);
   if (resumption.is_by_deputy || resumption.only_makes_copies) {
     gatherer.keep_only_spare_copy(setup.setup.settings.limits);
-  } else if (!resumption.as_new_run && is_repeatable(setup.setup.scenario)) {
-    for (const auto& [host, problem] : hosts_of_broken_history(surveyed, gatherer)) {
-      const Vote& vote = surveyed[host].facts.vote;
-      beginning.rival_saved_until =
-          std::max({beginning.rival_saved_until.value_or(kStart), vote.ledger().saved_until, vote.confirmed_until});
-      surveyed[host] = {.problem = problem};
-      beginning.contacts[host].reject(problem);
-      // The other history's table of hosts may differ, without any coordinator changing it just now.
-      const Ledger whole = newest_history(votes_of(surveyed)).value_or(History{}).ledger;
-      beginning.surveyed = std::pair(whole.version, whole.charter);
-    }
+  }
+  if (const auto broken =
+          resumption.as_new_run || resumption.only_makes_copies
+              ? std::nullopt
+              : history_to_pass_over({setup.setup, as_found, surveyed, gatherer, resumption.is_by_deputy});
+      broken && !lacking_quorum(broken->other, broken->left_out_of(votes_of(surveyed)))) {
+    pass_over(*broken, surveyed, beginning);
   }
   try {
     const Remains remains{setup.setup,
@@ -271,6 +259,9 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   } catch (const CannotResume&) {
     gatherer.close();
     describe_shown(summary, gatherer.shown());
+    throw;
+  } catch (const ArchiveIsAhead&) {
+    gatherer.close();
     throw;
   }
   if (resumption.as_new_run && resumption.stop_old_run && newest.custody.is_with_hosts() &&
@@ -288,6 +279,14 @@ Summary resume_in(ResultsFolder& folder, const Invocation& invocation, const Res
   return last;
 }
 
+// The folder then has just the freed records, which are all that the hosts cannot give it.
+void set_later_results_apart(const ResultsFolder& folder, Summary& summary, uint32_t last_freed_epoch) {
+  // The old run may go on in this folder if the new one fails, so no name serves twice.
+  const std::string name = fmt::format("{}-{:08x}", summary.run, static_cast<uint32_t>(random_id()));
+  summary = keep_earlier_results(folder, summary, name, last_freed_epoch);
+  folder.write(summary);
+}
+
 // The last coordinator may add or drain a host until this one is elected.
 Summary resume_on_present_hosts(ResultsFolder& folder, const Invocation& invocation, const Resumption& resumption,
                                 Summary& summary) {
@@ -299,6 +298,11 @@ Summary resume_on_present_hosts(ResultsFolder& folder, const Invocation& invocat
       if (surveys == kMostSurveys) {
         throw CannotResume(error.what(), Remedy::kSuccessor);
       }
+    } catch (const ArchiveIsAhead& archive) {
+      if (surveys == kMostSurveys) {
+        throw CannotResume(archive.what());
+      }
+      set_later_results_apart(folder, summary, archive.last_freed_epoch);
     }
   }
 }

@@ -91,19 +91,25 @@ std::optional<Summary> inherit_archive(const std::string& run, const ResultsFold
     if (last_common < std::max(shelf.freed_epoch, 1U) || summary.holds_state) {
       return std::nullopt;
     }
-    const fs::path kept = keep_earlier_run(folder.path(), summary.run, last_common);
-    summary = {.run = summary.run, .hosts = summary.hosts, .cluster_file = summary.cluster_file};
-    add_warning(
-        summary,
-        fmt::format(
-            "the folder had records of run {} that this run did not go on from, so that run's results are now in {}",
-            summary.run, kept.string()));
+    summary = keep_earlier_results(folder, summary, summary.run, last_common);
   }
   describe_new_id(summary, run);
   return summary;
 }
 
 }  // namespace
+
+Summary keep_earlier_results(const ResultsFolder& folder, const Summary& summary, const std::string& name,
+                             uint32_t last_common_epoch) {
+  const fs::path kept = keep_earlier_run(folder.path(), name, last_common_epoch);
+  Summary rest{.run = summary.run, .hosts = summary.hosts, .cluster_file = summary.cluster_file};
+  add_warning(
+      rest,
+      fmt::format(
+          "the folder had records of run {} that this run did not go on from, so that run's results are now in {}",
+          summary.run, kept.string()));
+  return rest;
+}
 
 Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const std::string& run) {
   uint32_t local_hosts = 0;

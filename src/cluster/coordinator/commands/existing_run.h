@@ -10,6 +10,11 @@ namespace simclock::cluster {
 // The summary of the run that a command is about, as far as the folder and the flags give it. Locks the folder.
 Summary identify_run(ResultsFolder& folder, const Invocation& invocation, const std::string& run);
 
+// Moves the folder's results to `run-NAME` inside it, and keeps only the records up to that epoch. Returns the summary
+// of what is left.
+Summary keep_earlier_results(const ResultsFolder& folder, const Summary& summary, const std::string& name,
+                             uint32_t last_common_epoch);
+
 // The summary takes the flag's file only once its hosts have shown that they know the run, since no flag undoes that.
 std::string cluster_file_for(const Invocation& invocation, const Summary& summary);
 

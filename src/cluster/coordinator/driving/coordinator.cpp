@@ -73,7 +73,8 @@ Policy policy_for(const Setup& setup, const RecordGatherer& gatherer, const Coor
           .copies = setup.settings.copies,
           .limits = setup.settings.limits,
           .is_deputy = beginning.is_by_deputy,
-          .surveyed = beginning.surveyed};
+          .surveyed = beginning.surveyed,
+          .passed_over = beginning.passed_over};
 }
 
 }  // namespace

@@ -33,6 +33,7 @@ class Coordinator final : private ProtocolIo, private HostLink::Listener {
     std::map<HostId, Loan> loans;
     std::optional<History> recalled;                      // As for Leader::resume.
     std::optional<std::pair<Version, Charter>> surveyed;  // As for a Policy.
+    std::set<Version> passed_over;                        // Likewise.
     std::optional<Instant> rival_saved_until;             // As for Reporter::note_rival.
   };
 

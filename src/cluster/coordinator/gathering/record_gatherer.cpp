@@ -206,14 +206,14 @@ void RecordGatherer::advance_bookmarks(const Ledger& ledger) try {
   throw;
 }
 
-std::optional<std::string> RecordGatherer::conflict_with(const Ledger& ledger) const {
+std::optional<std::string> RecordGatherer::conflict_with(const Ledger& ledger, uint32_t last_epoch) const {
   for (const auto& [id, tape] : found_.tapes) {
     const auto epoch_logs = std::ranges::find(ledger.logs_by_epoch, id.epoch, &EpochLogs::epoch);
     const bool is_listed = epoch_logs != ledger.logs_by_epoch.end() && !epoch_logs->logs.empty();
     const bool is_another = is_listed && !origins_.agree_with(epoch_logs->epoch, epoch_logs->logs.front());
     // What the hosts lack of a run that repeats can be recorded again.
     const Instant common_until = is_listed && !is_another ? final_before(ledger, *epoch_logs) : tape.from;
-    if (is_another || (!repeatable_ && tape.until > common_until)) {
+    if (id.epoch <= last_epoch && (is_another || (!repeatable_ && tape.until > common_until))) {
       return fmt::format(
           "the run has two histories: from {} on, {} has records that the hosts which answer did not go on from. Bring "
           "back the hosts that have them, or name a new folder, with --run and either --cluster or a copy of agents/",

@@ -69,7 +69,8 @@ class RecordGatherer {
   void reread_from_folder(FolderLogs::Mark mark) { in_folder_ = std::move(mark); }
 
   // Why the folder cannot take the records of this history, if it cannot: they would not go on from those that it has.
-  [[nodiscard]] std::optional<std::string> conflict_with(const Ledger& ledger) const;
+  // It looks at no later epoch's than that.
+  [[nodiscard]] std::optional<std::string> conflict_with(const Ledger& ledger, uint32_t last_epoch = UINT32_MAX) const;
   // Says so if it lacks records that only archives have.
   [[nodiscard]] std::optional<std::string> lack_of_freed_records(const Ledger& ledger) const;
   // Of those whose records it shows. If so, the folder can only be ahead of that ledger or behind it.

@@ -10,6 +10,59 @@
 #include "scenario/units.h"
 
 namespace simclock::cluster {
+namespace {
+
+// Says which of a history's files the hosts that answer lack.
+class LossFinder {
+ public:
+  LossFinder(const std::vector<Contact>& contacts, const AddressBook& address_book)
+      : contacts_(contacts), address_book_(address_book) {
+    for (const HostId host : answering_hosts(contacts)) {
+      holdings_.claim(host, contacts[host].facts.inventory);
+    }
+  }
+
+  // A log that another history has cut back ends with that one's ledger, so its length shows nothing.
+  [[nodiscard]] std::optional<std::string> lost_log(const Ledger& ledger, Instant begun_before) const {
+    std::set<std::string> asked;
+    for (const EpochLogs& epoch : ledger.logs_by_epoch) {
+      const bool counts = epoch.from < begun_before && !ledger.shelf.has_freed(epoch.epoch);
+      for (const StoredFile& log : counts ? epoch.logs : std::vector<StoredFile>{}) {
+        if (const StoredFile& home = ledger.home_of(epoch.epoch, log);
+            asked.insert(home.name).second && !any_host_gives(home, address_book_, contacts_)) {
+          return home.name;
+        }
+      }
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] std::optional<std::string> lost_file(const History& history) const {
+    const std::vector<StoredFile> lost = holdings_.unclaimed(history.ledger.with_final_files(history.manifest.pieces));
+    return lost.empty() ? lost_log(history.ledger, kNever) : lost.front().name;
+  }
+
+ private:
+  const std::vector<Contact>& contacts_;
+  const AddressBook& address_book_;
+  Holdings holdings_;
+};
+
+// Hosts remove files once an epoch's first ledger is committed, which none of them need be able to prove.
+bool may_be_of_other_history(const Vote& vote, const Ledger& ledger) {
+  return is_of_other_history(vote, ledger) ||
+         (vote.accepted && !ledger.ancestors.empty() && !descends_from(ledger, {vote.version().epoch}));
+}
+
+bool has_more_than(const Ledger& other, const Vote& vote) {
+  const Ledger own = proven_part_of(vote.ledger());
+  const Ledger others = proven_part_of(other);
+  return std::max(own.shown_until, vote.confirmed_until) > others.shown_until ||
+         std::max(own.saved_until, vote.confirmed_until) > others.saved_until || (own.outcome && !others.outcome) ||
+         saved_apart_from(other, vote);
+}
+
+}  // namespace
 
 std::optional<History> choose_history(const std::map<HostId, Vote>& votes, const RecordGatherer& gatherer) {
   std::map<HostId, Vote> fitting = votes;
@@ -31,27 +84,42 @@ Ledger choose_saved_ledger(const std::map<HostId, Vote>& votes, const RecordGath
   return newest;
 }
 
-std::optional<std::string> pass_over_broken_history(std::map<HostId, Vote>& votes,
-                                                    const std::vector<Contact>& contacts) {
-  const Ledger first = newest_history(votes).value_or(History{}).ledger;
+std::map<HostId, Vote> BrokenHistory::left_out_of(std::map<HostId, Vote> votes) const {
+  std::erase_if(votes, [this](const auto& each) { return hosts.contains(each.first); });
+  return votes;
+}
+
+std::optional<BrokenHistory> find_broken_history(const std::map<HostId, Vote>& votes,
+                                                 const std::vector<Contact>& contacts,
+                                                 const AddressBook& address_book) {
+  const History first = newest_history(votes).value_or(History{});
   std::map<HostId, Vote> others = votes;
-  std::erase_if(others, [&](const auto& each) { return !is_of_other_history(each.second, first); });
-  const Instant saved = proven_part_of(newest_history(others).value_or(History{}).ledger).saved_until;
-  Holdings holdings;
-  for (const HostId host : answering_hosts(contacts)) {
-    holdings.claim(host, contacts[host].facts.inventory);
+  std::erase_if(others, [&](const auto& each) { return !may_be_of_other_history(each.second, first.ledger); });
+  const std::optional<History> other = newest_history(others);
+  if (!other) {
+    return std::nullopt;
   }
-  for (const EpochLogs& epoch : first.logs_by_epoch) {
-    std::vector<StoredFile> files;
-    for (const StoredFile& log : first.shelf.has_freed(epoch.epoch) ? std::vector<StoredFile>{} : epoch.logs) {
-      files.push_back(first.home_of(epoch.epoch, log));
-    }
-    if (const std::vector<StoredFile> lost = holdings.unclaimed(files); !lost.empty() && epoch.from < saved) {
-      votes = std::move(others);
-      return lost.front().name;
+  BrokenHistory broken{.other = other->ledger};
+  for (const auto& [host, vote] : votes) {
+    if (is_of_other_history(vote, other->ledger) || prevails(vote.ledger(), other->ledger)) {
+      broken.hosts.insert(host);
+      broken.has_saved_more |= has_more_than(other->ledger, vote);
     }
   }
-  return std::nullopt;
+  const LossFinder finder(contacts, address_book);
+  std::optional<std::string> lost;
+  if (!broken.has_saved_more) {
+    lost = finder.lost_file(first);
+  } else if (have_parted(first.ledger, other->ledger)) {
+    lost = finder.lost_log(first.ledger, proven_part_of(other->ledger).saved_until);
+  }
+  if (!lost || (!broken.has_saved_more && finder.lost_file(*other))) {
+    return std::nullopt;
+  }
+  broken.lost_file = std::move(*lost);
+  broken.is_beyond_repair =
+      std::ranges::includes(hosts_of(voters_of(votes)), hosts_of(undrained_hosts(first.ledger.charter)));
+  return broken;
 }
 
 void cut_back_to_saved(Ledger& ledger) {

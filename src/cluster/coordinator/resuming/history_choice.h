@@ -18,10 +18,20 @@ std::optional<History> choose_history(const std::map<HostId, Vote>& votes, const
 // The same, for a command that commits nothing itself: it passes over ledgers that were only proposed.
 Ledger choose_saved_ledger(const std::map<HostId, Vote>& votes, const RecordGatherer& gatherer, const Summary& summary);
 
-// If the history that prevails lacks a log, another may reach further. Then this leaves only the other's votes, and
-// returns that log.
-std::optional<std::string> pass_over_broken_history(std::map<HostId, Vote>& votes,
-                                                    const std::vector<Contact>& contacts);
+// The history that prevails, if it lacks a file and another is better to go on from.
+struct BrokenHistory {
+  Hosts hosts;  // Their ledgers would prevail over the other's.
+  std::string lost_file;
+  // If so, it has lost a log before the other's end. If not, the other is whole and has all that either has saved.
+  bool has_saved_more = false;
+  bool is_beyond_repair = false;  // Each of its hosts has answered.
+  Ledger other;
+
+  [[nodiscard]] std::map<HostId, Vote> left_out_of(std::map<HostId, Vote> votes) const;
+};
+
+std::optional<BrokenHistory> find_broken_history(const std::map<HostId, Vote>& votes,
+                                                 const std::vector<Contact>& contacts, const AddressBook& address_book);
 
 // Takes out what a host has recorded alone. Of the checkpoint, only the instant is then right.
 void cut_back_to_saved(Ledger& ledger);

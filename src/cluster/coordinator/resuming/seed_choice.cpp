@@ -208,7 +208,25 @@ void give_up_what_was_never_saved(const Remains& remains, History& history) {
   history.ledger = std::move(saved);
 }
 
+// No new folder would do, since it would lack the freed records.
+bool is_needed_as_archive(const RecordGatherer& gatherer, const Ledger& ledger) {
+  return ledger.shelf.freed_epoch > 0 && !gatherer.lack_of_freed_records(ledger) &&
+         !gatherer.conflict_with(ledger, ledger.shelf.freed_epoch);
+}
+
 }  // namespace
+
+std::optional<BrokenHistory> history_to_pass_over(const Remains& remains) {
+  auto broken = find_broken_history(votes_of(remains.contacts), remains.contacts, remains.address_book);
+  // A folder keeps to the history that it has, and may have the lost log.
+  if (!broken || remains.gatherer.conflict_with(broken->other)) {
+    return std::nullopt;
+  }
+  // A run that repeats records again what the longer history had. Only a user may give up the wait for its hosts.
+  const bool may_record_again =
+      is_repeatable(remains.setup.scenario) && (!remains.is_by_deputy || broken->is_beyond_repair);
+  return !broken->has_saved_more || may_record_again ? broken : std::nullopt;
+}
 
 // Any later proposal of the newest ledger's epoch is as safe to go on from as if a voter had accepted it.
 std::optional<History> recall_clerks_history(const Remains& remains) {
@@ -238,7 +256,11 @@ std::optional<History> recall_clerks_history(const Remains& remains) {
 
 std::optional<History> choose_seed(const Remains& remains, const std::optional<History>& recalled, bool as_new_run,
                                    Summary& summary) {
-  const std::map<HostId, Vote> votes = votes_of(remains.contacts);
+  std::map<HostId, Vote> votes = votes_of(remains.contacts);
+  if (const auto broken = as_new_run ? history_to_pass_over(remains) : std::nullopt;
+      broken && !broken->has_saved_more) {
+    votes = broken->left_out_of(std::move(votes));
+  }
   std::optional<History> history = recalled     ? recalled
                                    : as_new_run ? choose_history(votes, remains.gatherer)
                                                 : newest_history(votes);
@@ -271,6 +293,11 @@ std::optional<History> choose_seed(const Remains& remains, const std::optional<H
   }
   if (const auto conflict = remains.gatherer.conflict_with(chosen.ledger)) {
     describe_lack_of_copies(summary);
+    if (const uint32_t freed = chosen.ledger.shelf.freed_epoch;
+        as_new_run && is_needed_as_archive(remains.gatherer, chosen.ledger)) {
+      complete_new_run(remains, chosen, summary);  // A run that cannot go on leaves the folder as it is.
+      throw ArchiveIsAhead(*conflict, freed);
+    }
     throw CannotResume(*conflict);
   }
   // The command may end before they are refilled.
