@@ -312,5 +312,75 @@ TEST(Commands, AnyMixWithFaultsEndsAndLosesNothing) {
   });
 }
 
+// Returns the two voters that are left.
+Hosts detach_and_lose(Schedule& schedule, HostId lost) {
+  schedule.guests.intervals = 200;
+  schedule.guests.time_for_interval = 400ms;
+  detach(schedule);
+  await_saving(schedule, 3);
+  schedule.crash(lost);
+  await_saving(schedule, 2);
+  return schedule.ledger().members();
+}
+
+void complete(Schedule& schedule, Command& command) {
+  schedule.guests.time_for_interval = 4ms;
+  schedule.expect_saved_to_the_end(command);
+}
+
+TEST(TwoVoters, EitherGoesOnWithTheHostThatHadBeenGivenUp) {
+  for_each_seed(18, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    const HostId first = seed % 3;
+    const Hosts voters = detach_and_lose(schedule, first);
+    const HostId second = seed % 2 == 0 ? *voters.begin() : *voters.rbegin();
+    const bool is_stopped_before = seed / 6 == 1;
+    if (is_stopped_before) {
+      ASSERT_EQ(schedule.finish(stop(schedule)).reason, "");
+    }
+    schedule.crash(second);
+    schedule.run_up_to(seed < 6 ? 3s : 0s);
+    schedule.start_agent(first);
+    if (seed >= 6) {
+      schedule.run_for(400ms);
+      ASSERT_TRUE(is_stopped_before || schedule.finish(stop(schedule)).reason.empty());
+    }
+    complete(schedule, seed < 6 ? attach(schedule) : schedule.resume());
+  });
+}
+
+TEST(TwoVoters, OnlyTheSideWithTheThirdHostGoesOn) {
+  for_each_seed(12, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    const HostId third = seed % 3;
+    const Hosts voters = detach_and_lose(schedule, third);
+    const HostId apart = seed % 2 == 0 ? *voters.begin() : *voters.rbegin();
+    schedule.on_order = [](const Order& order) {
+      const auto* commit = std::get_if<Commit>(&order.body);
+      EXPECT_TRUE(commit == nullptr || commit->ledger.members().size() != 1) << "a host goes on alone";
+    };
+    for (const HostId other : {(apart + 1) % 3, (apart + 2) % 3}) {
+      schedule.cut(*schedule.hosts[apart], *schedule.hosts[other]);
+    }
+    schedule.run_up_to(5s);
+    schedule.start_agent(third);
+    ASSERT_TRUE(schedule.run_until([&] { return schedule.ledger().members().contains(third); }, 1min));
+    await_saving(schedule, 2);
+    schedule.heal();
+    complete(schedule, attach(schedule));
+  });
+}
+
+TEST(TwoVoters, TheLowerBreaksTheTieOnceTheThirdIsDrained) {
+  for_each_seed(6, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    const Hosts voters = detach_and_lose(schedule, seed % 3);
+    ASSERT_EQ(schedule.finish(drain(schedule, seed % 3)).reason, "");
+    schedule.crash(*voters.rbegin());
+    schedule.guests.time_for_interval = 4ms;
+    schedule.expect_completed(attach(schedule));
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

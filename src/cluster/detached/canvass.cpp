@@ -57,7 +57,7 @@ bool Canvass::has_quorum_where(const std::function<bool(const Ledger&)>& holds) 
       voters[host] = vote.disk;
     }
   }
-  return !ledger_.electorates.empty() && cluster::has_quorum(ledger_.electorates, voters);
+  return !ledger_.electorates.empty() && !unmet_electorate(ledger_, voters);
 }
 
 bool Canvass::is_custody_settled() const {

@@ -29,14 +29,8 @@ std::map<HostId, Vote> put_to_vote(const Ballot& ballot, const Hosts& voters, co
 
 // Any other host's own ledger may be the way to records that this one lacks.
 Hosts audience_of(const Ledger& ledger, const std::map<HostId, Vote>& votes) {
-  Hosts audience;
-  for (const Electorate& electorate : ledger.electorates) {
-    for (const auto& [seat, voter] : seat_voters(electorate, voters_of(votes))) {
-      if (!saved_apart_from(ledger, votes.at(voter))) {
-        audience.insert(voter);
-      }
-    }
-  }
+  Hosts audience = electors_among(ledger, voters_of(votes));
+  std::erase_if(audience, [&](HostId voter) { return saved_apart_from(ledger, votes.at(voter)).has_value(); });
   return audience;
 }
 

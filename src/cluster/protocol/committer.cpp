@@ -81,15 +81,12 @@ void Committer::begin_round(Ledger ledger, Round round, WallTime now) {
 }
 
 Hosts Committer::find_audience() const {
-  Hosts audience;
+  Hosts audience = electors_among(proposal_.ledger, team_.voters);
   for (const Electorate& electorate : proposal_.ledger.electorates) {
     for (const auto& [host, disk] : electorate) {
       if (team_.voters.contains(host)) {
         audience.insert(host);
       }
-    }
-    for (const auto& [seat, voter] : seat_voters(electorate, team_.voters)) {
-      audience.insert(voter);
     }
   }
   return audience;
@@ -123,10 +120,10 @@ void Committer::release(WallTime now) {
 
 bool Committer::is_accepted() const {
   const std::vector<Electorate>& electorates = proposal_.ledger.electorates;
-  return !clerks_.empty()
-             ? awaited_.empty()
-             : accepted_by_.size() >= electorates.back().size() &&
-                   std::ranges::includes(accepted_by_, electorates.back()) && has_quorum(electorates, accepted_by_);
+  return !clerks_.empty() ? awaited_.empty()
+                          : accepted_by_.size() >= electorates.back().size() &&
+                                std::ranges::includes(accepted_by_, electorates.back()) &&
+                                !unmet_electorate(proposal_.ledger, accepted_by_);
 }
 
 bool Committer::on_accepted(HostId host, const Accepted& answer, WallTime now) {

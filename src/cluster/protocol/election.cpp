@@ -48,26 +48,26 @@ std::optional<std::string> lacking_quorum(const Ledger& ledger, const std::map<H
   }
   const Electorate voters = voters_of(votes);
   std::vector<Electorate> electorates = ledger.electorates;
+  std::optional<Electorate> unmet = unmet_electorate(ledger, voters);
   if (Electorate all = undrained_hosts(ledger.charter); candidate == Candidate::kNewcomer && !all.empty()) {
+    unmet = unmet || has_quorum({all}, voters) ? unmet : all;
     electorates.push_back(std::move(all));
   }
-  for (const Electorate& electorate : electorates) {
-    if (has_quorum({electorate}, voters)) {
-      continue;
-    }
-    const std::map<HostId, HostId> seated = seat_voters(electorate, voters);
-    std::vector<std::string> absent;
-    for (const HostId host : hosts_of(electorate)) {
-      if (!seated.contains(host)) {
-        const bool is_unknown = voters.contains(host) && std::ranges::all_of(electorates, [&](const Electorate& each) {
-                                  return seat_voters(each, {*voters.find(host)}).empty();
-                                });
-        absent.push_back(host_name(host) + (is_unknown ? " (which lost its data)" : ""));
-      }
-    }
-    return fmt::format("no majority of the run's {} hosts without {}", electorate.size(), fmt::join(absent, ", "));
+  if (!unmet) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  electorates.push_back(*unmet);
+  const std::map<HostId, HostId> seated = seat_voters(*unmet, voters);
+  std::vector<std::string> absent;
+  for (const HostId host : hosts_of(*unmet)) {
+    if (!seated.contains(host)) {
+      const bool is_unknown = voters.contains(host) && std::ranges::all_of(electorates, [&](const Electorate& each) {
+                                return seat_voters(each, {*voters.find(host)}).empty();
+                              });
+      absent.push_back(host_name(host) + (is_unknown ? " (which lost its data)" : ""));
+    }
+  }
+  return fmt::format("no majority of the run's {} hosts without {}", unmet->size(), fmt::join(absent, ", "));
 }
 
 bool rests_on_one_of_two(const Ledger& ledger, const std::map<HostId, Vote>& votes) {

@@ -83,13 +83,13 @@ void EpochDriver::propose_members(History inherited, WallTime now) {
   std::erase_if(ledger.witnesses,
                 [this](HostId host) { return team_.members.contains(host) || team_.leaving.contains(host); });
   team_.witnesses = ledger.witnesses;
+  const Electorate absent = absentees_beside(voters);
   // The same disks under other numbers would break a tie differently.
-  std::erase_if(ledger.electorates, [&](const Electorate& last) {
-    return last.size() == voters.size() &&
+  ledger.add_electorate(voters, absent, [&](const Electorate& last, const Electorate& its_absent) {
+    return last.size() == voters.size() && its_absent == absent &&
            std::ranges::all_of(last, [&](const auto& seat) { return fills_seat(voters, seat); });
   });
   ledger.ancestors.push_back(ledger.version);
-  ledger.electorates.push_back(voters);
   if (!ledger.outcome) {
     std::erase_if(ledger.logs_by_epoch, [](const EpochLogs& epoch_logs) { return epoch_logs.logs.empty(); });
     ledger.logs_by_epoch.push_back({team_.epoch.number, ledger.checkpoint.at, {}, ledger.final_until(), true});
@@ -412,7 +412,8 @@ void EpochDriver::commit_news(WallTime now, const std::vector<Recovery>& recover
   }
 
   Ledger next = last;
-  next.electorates = {last.electorates.back()};
+  next.add_electorate(last.electorates.back(), last.absentees_of(last.electorates.size() - 1),
+                      [](const auto&, const auto&) { return true; });
   next.recoveries = recoveries;
   if (shelf) {
     next.shelf = *shelf;

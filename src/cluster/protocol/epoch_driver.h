@@ -164,6 +164,8 @@ class EpochDriver {
   void start_when_restored(const History& history, WallTime now);
   [[nodiscard]] Fingerprints files_read_since(const CheckpointManifest& manifest, Instant before) const;
   [[nodiscard]] bool has_all_copies() const { return repair_.done() && logs_.recopied(); }
+  [[nodiscard]] Electorate absentees_beside(const Electorate& voters) const;
+  [[nodiscard]] bool has_outdated_absentees() const;
   void propose_voters(const Hosts& added, const Hosts& removed, WallTime now);
   // Returns whether it has proposed a ledger.
   bool seat_members(WallTime now);

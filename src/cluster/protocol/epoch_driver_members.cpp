@@ -25,13 +25,13 @@ bool EpochDriver::can_dismiss(HostId host) const {
   // A lone member has no witnesses.
   return !is_cramped_ && !team_.runners.contains(host) && started_ && has_committed_ && !ledger.outcome &&
          (team_.members.size() - team_.members.count(host) > 1 || others.size() == 1) &&
-         has_quorum(ledger.electorates, others);
+         !unmet_electorate(ledger, others);
 }
 
 bool EpochDriver::hears_quorum_without(HostId host, WallTime now) const {
   Electorate heard = proposal().ledger.electorates.back();
   std::erase_if(heard, [&](const auto& seat) { return seat.first == host || team_.roster.is_quiet(seat.first, now); });
-  return has_quorum(proposal().ledger.electorates, heard);
+  return !unmet_electorate(proposal().ledger, heard);
 }
 
 void EpochDriver::dismiss(HostId host, WallTime now) {
@@ -95,6 +95,23 @@ void EpochDriver::keep_back_leavers(const std::string& why) {
   }
 }
 
+// Whichever of two voters is lost, the other must be able to take over with the run's other hosts. A command instead
+// outlives its hosts, and goes on with the lower-numbered voter alone. No ledger can allow both.
+Electorate EpochDriver::absentees_beside(const Electorate& voters) const {
+  const Charter& charter = team_.io.charter();
+  Electorate absent = policy_.is_deputy && voters.size() == 2 ? undrained_hosts(charter) : Electorate{};
+  std::erase_if(absent, [&](const auto& seat) {
+    return voters.contains(seat.first) || !seat_voters({seat}, voters).empty() || seat.second == kAnyDisk ||
+           charter.hosts[seat.first].state == HostState::kLeaving;
+  });
+  return absent;
+}
+
+bool EpochDriver::has_outdated_absentees() const {
+  const Ledger& ledger = proposal().ledger;
+  return ledger.absentees_of(ledger.electorates.size() - 1) != absentees_beside(ledger.electorates.back());
+}
+
 // Every voter syncs it even if none changes, since logs may be about to reach hosts that are no clerks.
 void EpochDriver::propose_voters(const Hosts& added, const Hosts& removed, WallTime now) {
   History next = proposal();
@@ -103,17 +120,21 @@ void EpochDriver::propose_voters(const Hosts& added, const Hosts& removed, WallT
   std::ranges::for_each(added, [&](HostId host) { voters[host] = team_.voters.at(host); });
   std::ranges::for_each(removed, [&](HostId host) { voters.erase(host); });
   std::erase_if(ledger.witnesses, [&](HostId host) { return added.contains(host) || removed.contains(host); });
-  if (voters != ledger.electorates.back()) {
-    if (voters.size() == 1) {
-      ledger.saved_until = saved_beside_lone_host(ledger, {});
-    }
-    ledger.electorates.push_back(std::move(voters));
+  if (voters != ledger.electorates.back() && voters.size() == 1) {
+    ledger.saved_until = saved_beside_lone_host(ledger, {});
+  }
+  if (voters != ledger.electorates.back() || has_outdated_absentees()) {
+    ledger.add_electorate(voters, absentees_beside(voters), [](const auto&, const auto&) { return false; });
   }
   are_voters_committed_ = false;
   committer_.propose(std::move(next), now);
 }
 
 bool EpochDriver::seat_members(WallTime now) {
+  if (proposal().ledger.electorates.size() == 1 && has_outdated_absentees()) {
+    propose_voters({}, {}, now);
+    return true;
+  }
   if ((entering_.empty() && team_.leaving.empty()) || !has_all_copies() || proposal().ledger.electorates.size() > 1) {
     return false;
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <stdexcept>
+#include <utility>
 
 #include "base/file_names.h"
 
@@ -66,6 +67,28 @@ std::string volume_name(Epoch epoch, uint32_t number) {
 
 bool is_volume(const std::string& name) {
   return name.starts_with(kLogsFolder) && name.ends_with(".log") && name.find("-volume") != std::string::npos;
+}
+
+Electorate Ledger::absentees_of(size_t position) const {
+  const auto found = absentees.find(position);
+  return found == absentees.end() ? Electorate{} : found->second;
+}
+
+void Ledger::add_electorate(Electorate voters, Electorate absent,
+                            const std::function<bool(const Electorate&, const Electorate&)>& is_needless) {
+  Ledger earlier{.electorates = std::exchange(electorates, {}), .absentees = std::exchange(absentees, {})};
+  const auto add = [this](Electorate its_voters, Electorate its_absent) {
+    if (!its_absent.empty()) {
+      absentees[electorates.size()] = std::move(its_absent);
+    }
+    electorates.push_back(std::move(its_voters));
+  };
+  for (size_t position = 0; position < earlier.electorates.size(); ++position) {
+    if (!is_needless(earlier.electorates[position], earlier.absentees_of(position))) {
+      add(std::move(earlier.electorates[position]), earlier.absentees_of(position));
+    }
+  }
+  add(std::move(voters), std::move(absent));
 }
 
 std::vector<StoredFile> Ledger::logs() const {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -254,7 +255,13 @@ struct Ledger {
   Charter charter;
   Custody custody;
   Shelf shelf;
+  // By the position of an electorate of two: the run's other hosts, if those break its tie. See unmet_electorate.
+  std::map<uint32_t, Electorate> absentees;
 
+  [[nodiscard]] Electorate absentees_of(size_t position) const;
+  // Makes these the last electorate. The earlier ones stay, but for any that `is_needless`.
+  void add_electorate(Electorate voters, Electorate absent,
+                      const std::function<bool(const Electorate& voters, const Electorate& absent)>& is_needless);
   // The files that the hosts must keep of them: volumes, and the logs that are neither merged nor freed.
   [[nodiscard]] std::vector<StoredFile> logs() const;
   // Merged or not. They are those of the epochs from `first` to `last`.
@@ -296,7 +303,7 @@ struct Ledger {
             SinceFormat(4, last_commit), SinceFormat(4, committed), SinceFormat(6, seal),
             SinceFormat(6, wanted_copies));
     if (seal == 0) {
-      archive(SinceFormat(7, charter), SinceFormat(7, custody), SinceFormat(11, shelf));
+      archive(SinceFormat(7, charter), SinceFormat(7, custody), SinceFormat(11, shelf), SinceFormat(13, absentees));
     }
   }
 };

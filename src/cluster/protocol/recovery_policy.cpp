@@ -232,7 +232,7 @@ bool RecoveryPolicy::can_do_without(const Scene& scene, const Hosts& hosts) cons
       }
     }
   }
-  return has_quorum(scene.history->ledger.electorates, sound);
+  return !unmet_electorate(scene.history->ledger, sound);
 }
 
 }  // namespace simclock::cluster

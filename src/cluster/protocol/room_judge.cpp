@@ -62,8 +62,7 @@ bool can_do_without(const Predicament& run, HostId host, bool keeps_checkpoint) 
   others.erase(host);
   Electorate voters = run.voters;
   voters.erase(host);
-  return is_smaller_than(run, host, others) &&
-         (others.size() == 1 || has_quorum(run.history.ledger.electorates, voters)) &&
+  return is_smaller_than(run, host, others) && (others.size() == 1 || !unmet_electorate(run.history.ledger, voters)) &&
          have_room(run, others, keeps_checkpoint);
 }
 

@@ -32,6 +32,7 @@ struct Past {
   Charter charter;
   Custody custody;
   Shelf shelf;
+  std::map<uint32_t, Electorate> absentees;
 
   template <class Archive>
   void serialize(Archive& archive) {
@@ -44,13 +45,17 @@ struct Past {
     if (shelf.revision > 0) {
       archive(shelf);
     }
+    // And those before the thirteenth without these.
+    if (!absentees.empty()) {
+      archive(absentees);
+    }
   }
 
   static Past take_from(Ledger& ledger) {
     return {std::exchange(ledger.electorates, {}),   std::exchange(ledger.ancestors, {}),
             take_all_but_last(ledger.logs_by_epoch), take_all_but_last(ledger.recoveries),
             std::exchange(ledger.charter, {}),       std::exchange(ledger.custody, {}),
-            std::exchange(ledger.shelf, {})};
+            std::exchange(ledger.shelf, {}),         std::exchange(ledger.absentees, {})};
   }
 
   void put_into(Ledger& ledger) && {
@@ -61,6 +66,7 @@ struct Past {
     ledger.charter = std::move(charter);
     ledger.custody = std::move(custody);
     ledger.shelf = std::move(shelf);
+    ledger.absentees = std::move(absentees);
     ledger.seal = 0;
   }
 

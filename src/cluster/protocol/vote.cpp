@@ -9,6 +9,15 @@ namespace {
 
 const Ledger kNoLedger;
 
+// Any two of the quorums that this gives have a host in common: either one has both voters, or both are quorums of all.
+Electorate seats_to_count(const Ledger& ledger, size_t position, const Electorate& voters) {
+  Electorate seats = ledger.electorates[position];
+  if (ledger.absentees.contains(position) && seat_voters(seats, voters).size() == 1) {
+    seats.merge(ledger.absentees_of(position));
+  }
+  return seats;
+}
+
 }  // namespace
 
 const Ledger& Vote::ledger() const { return accepted ? accepted->ledger : kNoLedger; }
@@ -62,6 +71,25 @@ bool has_quorum(const std::vector<Electorate>& electorates, const Electorate& vo
     return 2 * count > electorate.size() ||
            (count > 0 && 2 * count == electorate.size() && seated.contains(electorate.begin()->first));
   });
+}
+
+std::optional<Electorate> unmet_electorate(const Ledger& ledger, const Electorate& voters) {
+  for (size_t position = 0; position < ledger.electorates.size(); ++position) {
+    if (Electorate seats = seats_to_count(ledger, position, voters); !has_quorum({seats}, voters)) {
+      return seats;
+    }
+  }
+  return std::nullopt;
+}
+
+Hosts electors_among(const Ledger& ledger, const Electorate& voters) {
+  Hosts electors;
+  for (size_t position = 0; position < ledger.electorates.size(); ++position) {
+    for (const auto& [seat, voter] : seat_voters(seats_to_count(ledger, position, voters), voters)) {
+      electors.insert(voter);
+    }
+  }
+  return electors;
 }
 
 Electorate voters_of(const std::map<HostId, Vote>& votes) {

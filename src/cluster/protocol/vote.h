@@ -44,6 +44,13 @@ std::map<HostId, HostId> seat_voters(const Electorate& electorate, const Elector
 // Whether, in each electorate, `voters` are a majority, or exactly half with its lowest-numbered host.
 bool has_quorum(const std::vector<Electorate>& electorates, const Electorate& voters);
 
+// The first in which `voters` lack the quorum that the ledger asks for. Of two voters with absentees, the
+// lower-numbered has no casting vote. Either one will do instead, among a quorum of the two and the absentees.
+std::optional<Electorate> unmet_electorate(const Ledger& ledger, const Electorate& voters);
+
+// Those of `voters` whose word counts in the ledger's electorates. An absentee's does only while there is a tie.
+Hosts electors_among(const Ledger& ledger, const Electorate& voters);
+
 Electorate voters_of(const std::map<HostId, Vote>& votes);
 
 }  // namespace simclock::cluster

@@ -6,7 +6,7 @@
 namespace simclock::cluster {
 namespace {
 
-constexpr uint32_t kFormatVersion = 12;
+constexpr uint32_t kFormatVersion = 13;
 
 struct [[gnu::packed]] Header {
   char kind[8];

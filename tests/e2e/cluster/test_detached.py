@@ -6,7 +6,6 @@ import shutil
 import pytest
 
 from support.harness import Run, wait_for
-from support.open_bugs import on_the_way, open_bug
 from support.recovering import run_to, until
 from support.rig import DESKS
 from support.tickers import TICKERS, check_result
@@ -290,19 +289,22 @@ def test_a_detached_run_does_not_go_on_from_a_disk_of_when_it_had_one_host(simcl
     assert started.stdout("g") == saved
 
 
-@open_bug("host0 breaks the tie of the last two voters, so it may have gone on alone")
 def test_two_sound_hosts_of_three_go_on_without_the_third(make_rig):
     def members():
         return {host["name"] for host in watcher.hosts if host["state"] == "member"}
 
-    with on_the_way():
-        rig = make_rig(3)
-        watcher = attach(rig, detach(rig, TALKERS))
-        until(watcher, lambda line: line["saved_until_ns"] > 0)
-        rig.kill_agent(2)
-        wait_for(lambda: members() == {"host0", "host1"}, "two voters")
+    def await_saving():
         reached_ns = watcher.progress[-1]["virtual_ns"]
         until(watcher, lambda line: line["saved_until_ns"] > reached_ns)
-        rig.kill_agent(0)
-        rig.start_agent(2)
+
+    rig = make_rig(3)
+    watcher = attach(rig, detach(rig, TALKERS))
+    until(watcher, lambda line: line["saved_until_ns"] > 0)
+    rig.kill_agent(2)
+    wait_for(lambda: members() == {"host0", "host1"}, "two voters")
+    await_saving()
+    rig.kill_agent(0)
+    rig.start_agent(2)
+    wait_for(lambda: members() == {"host1", "host2"}, "the other two")
+    await_saving()
     rig.command("stop", watcher.dir, watcher.dir).wait()

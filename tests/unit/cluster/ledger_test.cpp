@@ -47,6 +47,40 @@ TEST(Quorums, OfOneElectorateShareADiskHoweverHostsAreNumbered) {
   }
 }
 
+TEST(Quorums, OfTwoVotersAndTheirAbsenteesOverlapAndIncludeEveryMajorityWithAVoter) {
+  for (HostId size = 3; size <= 6; ++size) {
+    const auto hosts_in = [&](uint32_t bits) {
+      Electorate hosts;
+      for (HostId host = 0; host < size; ++host) {
+        if ((bits >> host & 1) != 0) {
+          hosts[host] = 10 + host;
+        }
+      }
+      return hosts;
+    };
+    const uint32_t all = (1 << size) - 1;
+    for (uint32_t two = 0; two <= all; ++two) {
+      if (std::popcount(two) != 2) {
+        continue;
+      }
+      const Ledger ledger{.electorates = {hosts_in(two)}, .absentees = {{0, hosts_in(all & ~two)}}};
+      std::set<uint32_t> quorums;
+      for (uint32_t answering = 0; answering <= all; ++answering) {
+        if (!unmet_electorate(ledger, hosts_in(answering))) {
+          EXPECT_NE(answering & two, 0U);
+          quorums.insert(answering);
+        } else {
+          EXPECT_FALSE((answering & two) != 0 && has_quorum({hosts_in(all)}, hosts_in(answering)));
+        }
+      }
+      EXPECT_TRUE(quorums.contains(two));
+      for (const uint32_t one : quorums) {
+        EXPECT_TRUE(std::ranges::all_of(quorums, [&](uint32_t other) { return (one & other) != 0; }));
+      }
+    }
+  }
+}
+
 TEST(Quorums, CountOneOfTwoCopiesOfADiskOnce) {
   const Electorate electorate{{0, 1}, {1, 7}, {2, 7}};
   EXPECT_FALSE(has_quorum({electorate}, {{1, 7}}));

@@ -143,7 +143,12 @@ void HostDesk::on_joined(HostId host, const Contact& contact) {
 }
 
 void HostDesk::on_committed(const Ledger& ledger) {
-  committed_revision_ = ledger.charter.revision;
+  // A host that is drained must first have lost its say in a tie.
+  const Electorate undrained = undrained_hosts(ledger.charter);
+  if (std::ranges::all_of(ledger.absentees,
+                          [&](const auto& each) { return std::ranges::includes(undrained, each.second); })) {
+    committed_revision_ = ledger.charter.revision;
+  }
   for (const auto& [host, disk] : ledger.electorates.back()) {
     if (leader_.roster().is_connected(host) && charter_.hosts[host].disk == disk) {
       if (const auto before = entered_.extract(host); before && before.mapped() == ListedHost{}) {
