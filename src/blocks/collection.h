@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "blocks/block.h"
@@ -13,6 +14,7 @@ struct PackUse {
   uint32_t live = 0;
   bool is_thinned = false;  // Many of its blocks are now found in another host's pack.
   bool is_foreign = false;  // This host has to keep it anyway, as a copy.
+  bool is_shared = false;   // A checkpoint has it too, so its waste cannot be taken back now.
 };
 
 struct CollectionLimits {
@@ -23,5 +25,8 @@ struct CollectionLimits {
 
 // The packs whose live blocks should now move into one new pack, if any.
 std::vector<PackNumber> choose_packs_to_empty(std::vector<PackUse> packs, const CollectionLimits& limits);
+
+// The packs that a checkpoint should have without their dead blocks. The heirs of shared ones take spare room.
+std::set<PackNumber> choose_packs_for_heirs(std::vector<PackUse> packs, uint64_t spare_blocks);
 
 }  // namespace simclock::blocks

@@ -1,6 +1,5 @@
 #include "blocks/keeper.h"
 
-#include <fcntl.h>
 #include <linux/futex.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -11,7 +10,7 @@
 #include "base/link_counts.h"
 #include "base/on_exit.h"
 #include "blocks/collection.h"
-#include "blocks/index.h"
+#include "blocks/move.h"
 
 namespace simclock::blocks {
 namespace {
@@ -24,8 +23,6 @@ constexpr double kMostStoredOnAFullDisk = 1.1;
 // Beyond this, a worker that finds memory full also helps to collect.
 constexpr double kMostStoredWhileBehind = 2;
 constexpr size_t kSmallPacksForAnyStore = 12;
-// Copying a dead block takes about a third as long as a call for each live one.
-constexpr uint32_t kMostSlotsReadForOne = 3;
 
 bool claim(Pack& pack, Pack::State from, Pack::State to) { return pack.state.compare_exchange_strong(from, to); }
 
@@ -40,7 +37,8 @@ bool has_one_name(const fs::path& file) {
 std::vector<PackUse> uses_of_packs(const Tables& tables) {
   std::vector<PackUse> uses;
   for (PackNumber number = tables.header.last_pack; number > 0; --number) {
-    if (const Pack& pack = tables.packs[number]; pack.state == Pack::State::kStored && pack.pins == 0) {
+    if (const Pack& pack = tables.packs[number];
+        pack.state == Pack::State::kStored && pack.pins == 0 && !pack.is_final) {
       const PackUse use{number,    pack.writer,     pack.written,
                         pack.live, pack.is_thinned, pack.writer == Tables::kAnotherHost};
       if (use.live > 0 && use.written > 0) {
@@ -56,103 +54,91 @@ struct Emptying {
   std::optional<Reservation> room;
 };
 
-// Collecting takes room before it gives any, and gives none while a checkpoint has the same packs. So on a disk that is
-// short it empties only other packs, and even then leaves the records their room.
+// Collecting takes room before it gives any, and gives none while a checkpoint has the same packs. So their waste is
+// left to the next checkpoint, which gives them heirs. On a disk that is short they are not even merged, and the
+// records are left their room in any case.
 Emptying choose_within_room(Tables& tables, double most_stored_for_each_used) {
   const bool merges = most_stored_for_each_used == kMostStoredForEachUsed;
   const CollectionLimits limits{most_stored_for_each_used, tables.slots_in_a_full_pack(),
                                 merges ? kSmallPacksForAnyStore + 2 * tables.header.writers : SIZE_MAX};
   std::vector<PackUse> uses = uses_of_packs(tables);
-  std::vector<PackNumber> chosen = choose_packs_to_empty(uses, limits);
-  if (chosen.empty()) {
+  if (choose_packs_to_empty(uses, limits).empty()) {
     return {};
   }
+  const auto is_shared = [&](const PackUse& use) {
+    const Pack& pack = tables.packs[use.number];
+    return pack.is_published && !has_one_name(tables.path_of(pack.serial));
+  };
+  for (PackUse& use : uses) {
+    use.is_shared = use.written > most_stored_for_each_used * use.live && is_shared(use);
+  }
+  std::vector<PackNumber> chosen = choose_packs_to_empty(uses, limits);
   const auto with_room = [&](RoomFor purpose) {
     uint64_t bytes = 0;
     std::ranges::for_each(chosen, [&](PackNumber number) { bytes += tables.packs[number].live * kBlockBytes; });
     auto room = chosen.empty() ? std::nullopt : Reservation::take(tables.header, purpose, disk_of(tables), bytes);
     return room ? Emptying{chosen, std::move(room)} : Emptying{};
   };
-  if (Emptying emptying = with_room(RoomFor::kSpare); emptying.room) {
+  if (Emptying emptying = with_room(RoomFor::kSpare); emptying.room || chosen.empty()) {
     return emptying;
   }
-  std::erase_if(uses,
-                [&](const PackUse& use) { return !has_one_name(tables.path_of(tables.packs[use.number].serial)); });
+  std::erase_if(uses, is_shared);
   chosen = choose_packs_to_empty(std::move(uses), limits);
   return with_room(RoomFor::kCompaction);
 }
 
-// Workers may hold it open for long, and it would keep its room.
-void empty_and_remove(const fs::path& file) {
+void remove_file_of(Tables& tables, Pack& pack) {
+  const fs::path file = tables.path_of(pack.serial);
   const DiskWait waiting(file);
+  // Workers may hold it open for long, and it would keep its room.
   empty_if_last_name(file);
   unlink(file.c_str());
+  tables.header.stored_bytes -= pack.summary.length;
+  ++tables.header.packs_removed;
 }
 
-// A pack's file, read from front to back.
-class ReadWindow {
+template <class Test>
+std::vector<uint32_t> slots_where(const Tables& tables, PackNumber number, Test test) {
+  std::vector<uint32_t> slots;
+  for (uint32_t slot = 0; slot < tables.packs[number].slots; ++slot) {
+    test(place_at(number, slot)) ? slots.push_back(slot) : void();
+  }
+  return slots;
+}
+
+uint64_t bytes_in(const Tables& tables, PackNumber number, std::span<const uint32_t> slots) {
+  uint64_t bytes = 0;
+  for (const uint32_t slot : slots) {
+    bytes += tables.slots[place_at(number, slot)].end - tables.start_of(place_at(number, slot));
+  }
+  return bytes;
+}
+
+// Those of which this thread alone may move blocks, while it exists.
+class Claims {
  public:
-  ReadWindow(const FileDescriptor& file, const fs::path& path) : file_(file), path_(path) {}
-
-  ByteView at(uint32_t start, uint32_t end, bool reads_ahead) {
-    if (end > end_) {
-      const size_t wanted = reads_ahead ? room_.size() : end - start;
-      start_ = start;
-      end_ = start + check_call(pread(file_.get(), room_.data(), wanted, start), "read");
-    }
-    return end <= end_ ? ByteView(room_).subspan(start - start_, end - start)
-                       : throw std::runtime_error(damage_to(path_));
+  explicit Claims(Tables& tables) : tables_(tables) {}
+  Claims(const Claims&) = delete;
+  ~Claims() {
+    std::ranges::for_each(packs_, [this](PackNumber number) { tables_.packs[number].state = Pack::State::kStored; });
   }
 
- private:
-  const FileDescriptor& file_;
-  const fs::path& path_;
-  Bytes room_ = Bytes(64 << 10);
-  uint32_t start_ = 0;
-  uint32_t end_ = 0;
-};
-
-// A pack's file, which is removed unless it is finished.
-class NewPack {
- public:
-  NewPack(Tables& tables, PackNumber number)
-      : tables_(tables),
-        number_(number),
-        waiting_(tables.path_of(tables.packs[number].serial)),
-        path_(tables.make_folder_for(tables.packs[number])),
-        file(path_) {}
-  NewPack(const NewPack&) = delete;
-  ~NewPack() {
-    if (!is_finished_) {
-      unlink(path_.c_str());
+  bool try_to_add(PackNumber number) {
+    const bool is_added = claim(tables_.packs[number], Pack::State::kStored, Pack::State::kEmptying);
+    is_added ? packs_.push_back(number) : void();
+    return is_added;
+  }
+  // For pinned packs that have their files. Adding them in the order of their numbers rules out a deadlock.
+  void add(PackNumber number) {
+    while (!try_to_add(number)) {
+      rest(tables_);
     }
   }
-
-  void note(BlockId block, const Listed& listed) {
-    tables_.slots[place_at(number_, slots_++)] = {block, listed.end, listed.sum};
-    written_ += block != kZeros ? 1 : 0;
-  }
-
-  void finish() {
-    Pack& pack = tables_.packs[number_];
-    pack.summary = file.finish();
-    is_finished_ = true;
-    pack.slots = slots_;
-    pack.written = written_;
-    tables_.header.stored_bytes += pack.summary.length;
-  }
+  [[nodiscard]] const std::vector<PackNumber>& packs() const { return packs_; }
 
  private:
   Tables& tables_;
-  PackNumber number_;
-  DiskWait waiting_;
-  fs::path path_;
-  uint32_t slots_ = 0;
-  uint32_t written_ = 0;
-  bool is_finished_ = false;
-
- public:
-  PackFileWriter file;
+  std::vector<PackNumber> packs_;
 };
 
 }  // namespace
@@ -253,69 +239,142 @@ bool Keeper::remove_if_dead(PackNumber number) {
   }
   if (pack.buffer != 0) {
     tables_.free_buffer_of(pack);
+  } else if (pack.heir != 0) {
+    tables_.unpin(pack.heir);
   } else {
-    empty_and_remove(tables_.path_of(pack.serial));
-    tables_.header.stored_bytes -= pack.summary.length;
-    ++tables_.header.packs_removed;
+    remove_file_of(tables_, pack);
   }
   tables_.free_pack(number);
   return true;
 }
 
 bool Keeper::collect(double most_stored_for_each_used) {
-  Emptying emptying = choose_within_room(tables_, most_stored_for_each_used);
-  std::vector<PackNumber>& chosen = emptying.packs;
-  const bool has_work = !chosen.empty();
-  std::erase_if(chosen, [this](PackNumber number) {
-    return !claim(tables_.packs[number], Pack::State::kStored, Pack::State::kEmptying);
-  });
-  if (!chosen.empty()) {
-    const OnExit hand_back([&] {
-      std::ranges::for_each(chosen, [this](PackNumber number) { tables_.packs[number].state = Pack::State::kStored; });
-    });
-    move_blocks_out_of(chosen);
+  const Emptying chosen = choose_within_room(tables_, most_stored_for_each_used);
+  Claims claims(tables_);
+  for (const PackNumber number : chosen.packs) {
+    claims.try_to_add(number);
   }
-  return has_work;
+  // One may have been pinned since it was chosen, and have lost its file to an heir.
+  std::vector<PackNumber> origins = claims.packs();
+  std::erase_if(origins, [this](PackNumber number) { return tables_.packs[number].heir != 0; });
+  if (!origins.empty()) {
+    Move move(tables_, origins.front());
+    for (const PackNumber origin : origins) {
+      move.copy(origin, slots_where(tables_, origin, [this](Place place) { return tables_.is_live(place); }));
+    }
+    move.finish_file();
+    move.take_blocks();
+  }
+  return !chosen.packs.empty();
 }
 
-void Keeper::move_blocks_out_of(const std::vector<PackNumber>& packs) {
-  const PackNumber number = tables_.make_pack(tables_.packs[packs.front()].writer % Tables::kAnotherHost);
-  Pack& target = tables_.packs[number];
-  // If it is not finished it has no blocks, and is removed like any other.
-  const OnExit tell([&] { target.state = Pack::State::kStored; });
-  NewPack made(tables_, number);
-  std::vector<Place> origins;
-  for (const PackNumber origin : packs) {
-    const Pack& pack = tables_.packs[origin];
-    const fs::path path = tables_.path_of(pack.serial);
-    const FileDescriptor file = FileDescriptor::open(path, O_RDONLY);
-    ReadWindow window(file, path);
-    Block block;
-    for (Place place = place_at(origin, 0); place - place_at(origin, 0) < pack.slots; ++place) {
-      const Slot slot = tables_.slots[place];
-      if (slot.block == kZeros || tables_.entries[slot.block].place != place || origins.size() == kMostSlots) {
+uint64_t Keeper::spare_bytes() const { return room_for(RoomFor::kSpare, disk_of(tables_)); }
+
+void Keeper::await_file(PackNumber number, RoomFor purpose) {
+  const Pack& pack = tables_.packs[number];
+  ensure(pack.pins > 0 && pack.state != Pack::State::kOpen, "a pack was published that no listing has");
+  while (!write(number, Haste::kNone, purpose) && pack.buffer != 0) {
+    rest(tables_);
+  }
+}
+
+PackNumber Keeper::pack_as_listed(PackNumber number) {
+  Pack& pack = tables_.packs[number];
+  if (pack.listed_as == pack.id) {
+    return number;
+  }
+  Claims claims(tables_);
+  claims.add(number);
+  if (pack.heir == 0 && pack.listed_as != pack.id && !make_heir(number)) {
+    // Its own file has all that the heir would have had.
+    pack.id = pack.listed_as.load();
+  }
+  return pack.heir != 0 ? pack.heir.load() : number;
+}
+
+bool Keeper::make_heir(PackNumber number) try {
+  Pack& pack = tables_.packs[number];
+  // In this order, since a block that is listed is marked before it can die.
+  const std::vector<uint32_t> slots =
+      slots_where(tables_, number, [this](Place place) { return tables_.is_live(place) || tables_.is_listed(place); });
+  // It frees the old file only if no checkpoint has that.
+  const auto room = Reservation::take(tables_.header, pack.is_published ? RoomFor::kSpare : RoomFor::kCompaction,
+                                      disk_of(tables_), bytes_in(tables_, number, slots));
+  if (!room) {
+    return false;
+  }
+  Move move(tables_, number);
+  move.copy(number, slots, Move::Numbering::kKept);
+  move.finish_file();
+  move.target().id = move.target().listed_as = pack.listed_as.load();
+  move.target().is_final = pack.is_final.load();
+  ++move.target().pins;
+  move.take_blocks();
+  pack.heir = move.number();
+  remove_file_of(tables_, pack);
+  return true;
+} catch (const std::system_error& error) {
+  return is_lack_of_room(error) ? false : throw;
+}
+
+std::optional<Reservation> Keeper::room_to_gather(PackNumber number, std::span<const uint32_t> slots) {
+  const Pack& pack = tables_.packs[number];
+  const uint64_t used_bytes = bytes_in(tables_, number, slots);
+  const uint64_t all_bytes = tables_.slots[place_at(number, pack.slots - 1)].end;
+  if (pack.is_final || 2 * used_bytes >= all_bytes) {
+    return std::nullopt;
+  }
+  // Gathering only spares room later, so it must not take what the catalog, the parity and the records need now.
+  // A pack that is nearly all waste is worth more of the room, since other hosts would have to take that waste too.
+  const RoomFor purpose = 8 * used_bytes < all_bytes ? RoomFor::kCompaction : RoomFor::kSpare;
+  return Reservation::take(tables_.header, purpose, disk_of(tables_), used_bytes);
+}
+
+bool Keeper::gather_final_blocks(const SlotsByPack& wanted) {
+  for (const auto& [number, slots] : wanted) {
+    await_file(number, RoomFor::kRecords);
+  }
+  bool have_stayed = true;
+  for (auto next = wanted.begin(); next != wanted.end();) {
+    Claims claims(tables_);
+    SlotsByPack leaving;
+    std::vector<Reservation> room;
+    for (size_t count = 0; next != wanted.end() && count + next->second.size() <= kMostSlots; ++next) {
+      const PackNumber number = next->first;
+      claims.add(number);
+      // Another worker may have gathered some of them meanwhile.
+      std::vector<uint32_t> slots = next->second;
+      have_stayed &= std::erase_if(slots, [&](uint32_t slot) { return !tables_.is_live(place_at(number, slot)); }) == 0;
+      if (slots.empty()) {
         continue;
       }
-      const ByteView bytes =
-          window.at(tables_.start_of(place), slot.end, pack.live * kMostSlotsReadForOne >= pack.slots);
-      if (bytes.size() == kBlockBytes ? block_sum(bytes) != slot.sum
-                                      : !unpack(bytes, block) || block_sum(block) != slot.sum) {
-        throw std::runtime_error(damage_to(path));
+      if (auto reserved = room_to_gather(number, slots)) {
+        room.push_back(std::move(*reserved));
+        count += slots.size();
+        leaving.emplace(number, std::move(slots));
+      } else {
+        tables_.packs[number].is_final = true;
       }
-      made.note(slot.block, made.file.add_stored(bytes, slot.sum));
-      origins.push_back(place);
     }
+    have_stayed &= leaving.empty() || !move_to_a_final_pack(leaving);
   }
-  made.finish();
-  for (Place place = place_at(number, 0); const Place origin : origins) {
-    Entry& entry = tables_.entries[tables_.slots[place].block];
-    if (const Locked locked(tables_, tables_.shard_of(entry.name).lock); entry.place == origin) {
-      ++target.live;
-      entry.place = place;
-      --tables_.packs[pack_of(origin)].live;
-    }
-    ++place;
+  return have_stayed;
+}
+
+bool Keeper::move_to_a_final_pack(const SlotsByPack& leaving) try {
+  Move move(tables_, leaving.begin()->first);
+  for (const auto& [number, slots] : leaving) {
+    move.copy(number, slots);
   }
+  move.finish_file();
+  move.target().is_final = true;
+  move.take_blocks();
+  return true;
+} catch (const std::system_error& error) {
+  for (const auto& [number, slots] : leaving) {
+    tables_.packs[number].is_final = true;
+  }
+  return is_lack_of_room(error) ? false : throw;
 }
 
 uint64_t Keeper::unwritten_bytes(PackNumber number) const {
@@ -323,11 +382,9 @@ uint64_t Keeper::unwritten_bytes(PackNumber number) const {
 }
 
 PackSummary Keeper::publish(PackNumber number, const fs::path& as, RoomFor purpose) {
-  Pack& pack = tables_.packs[number];
-  ensure(pack.pins > 0 && pack.state != Pack::State::kOpen, "a pack was published that no listing has");
-  while (!write(number, Haste::kNone, purpose) && pack.buffer != 0) {
-    rest(tables_);
-  }
+  await_file(number, purpose);
+  Pack& pack = tables_.packs[pack_as_listed(number)];
+  pack.is_published = true;
   const fs::path path = tables_.path_of(pack.serial);
   const DiskWait waiting(path);
   const PackSummary summary = pack.summary.checksum != 0 ? pack.summary : PackFile(path).summarise();

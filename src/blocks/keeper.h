@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <vector>
 
 #include "base/disk_reserve.h"
@@ -8,6 +9,9 @@
 #include "blocks/store.h"
 
 namespace simclock::blocks {
+
+// The slots are in order.
+using SlotsByPack = std::map<PackNumber, std::vector<uint32_t>>;
 
 // Writes a Store's sealed packs to the disk, and takes back the room of dead blocks. The agent's threads do so while
 // the workers go on, and a worker does when they have fallen behind. Any number may work at once.
@@ -25,9 +29,16 @@ class Keeper {
 
   // The most that publishing it takes of the disk.
   [[nodiscard]] uint64_t unwritten_bytes(PackNumber number) const;
-  // Gives a pack that a Listing has pinned a second name, unless something has that name.
+  // Gives a pack that a Listing has pinned, or its heir, a second name, unless something has that name.
   PackSummary publish(PackNumber number, const std::filesystem::path& as, RoomFor purpose = RoomFor::kRecords);
   void unpin(PackNumber number);
+  // What may be taken of the disk only to spare room later.
+  [[nodiscard]] uint64_t spare_bytes() const;
+
+  // For the blocks of final files, which are in these slots of pinned packs. Where they take under half of a
+  // pack, they move into a new one if there is room. Each stays where it then is, whoever else has it in a final file.
+  // Returns whether all are still in these slots.
+  [[nodiscard]] bool gather_final_blocks(const SlotsByPack& wanted);
 
   // Returns once there may be more work than when `rings` was asked.
   [[nodiscard]] uint32_t rings() const;
@@ -46,8 +57,19 @@ class Keeper {
   bool remove_if_dead(PackNumber number);
   bool collect(double most_stored_for_each_used);
 
+  // It waits for others' reservations, so the caller must have none.
   Reservation reserve(RoomFor purpose, uint64_t bytes);
-  void move_blocks_out_of(const std::vector<PackNumber>& packs);
+
+  // These are for a pinned pack.
+  void await_file(PackNumber number, RoomFor purpose);
+  // The one that has the id which its listings give.
+  [[nodiscard]] PackNumber pack_as_listed(PackNumber number);
+  // Returns false if there is no room for one.
+  [[nodiscard]] bool make_heir(PackNumber number);
+  // Nothing if these slots should stay where they are.
+  [[nodiscard]] std::optional<Reservation> room_to_gather(PackNumber number, std::span<const uint32_t> slots);
+  // Returns false if the disk has refused that, and they stay for good.
+  [[nodiscard]] bool move_to_a_final_pack(const SlotsByPack& leaving);
 
   Tables& tables_;
 };

@@ -48,6 +48,17 @@ std::filesystem::path Tables::make_folder_for(const Pack& pack) const {
 
 void Tables::seal(PackNumber number) {
   ensure(packs[number].state.exchange(Pack::State::kSealed) == Pack::State::kOpen, "a pack was sealed twice");
+  packs[number].written = packs[number].live.load();
+}
+
+PackId Tables::id_for(uint64_t serial) const {
+  return PackId{header.host} << (64 - kHostBits) | mix64(header.first_id + serial) >> kHostBits;
+}
+
+void Tables::promise_heir(PackNumber number) {
+  std::ranges::for_each(listed[number], [](auto& word) { word.store(0, std::memory_order_relaxed); });
+  const Locked locked(*this, header.lock);
+  packs[number].listed_as = id_for(++header.last_serial);
 }
 
 void Tables::free_buffer_of(Pack& pack) {
@@ -65,8 +76,9 @@ PackNumber Tables::make_pack(uint32_t writer) {
   pack.writer = writer;
   pack.slots = pack.free_slot = pack.written = 0;
   pack.serial = ++header.last_serial;
-  pack.id = PackId{header.host} << (64 - kHostBits) | mix64(header.first_id + pack.serial) >> kHostBits;
-  pack.is_thinned = false;
+  pack.listed_as = pack.id = id_for(pack.serial);
+  pack.heir = 0;
+  pack.is_thinned = pack.is_published = pack.is_final = false;
   pack.summary = {};
   pack.state = Pack::State::kBusy;
   header.last_pack = std::max(header.last_pack.load(), number);
@@ -77,7 +89,10 @@ PackNumber Tables::enter(PackId id, const PackFile& file, const std::filesystem:
   const Locked adopting(*this, header.adopting);
   for (PackNumber number = header.last_pack; number > 0; --number) {
     if (Pack& pack = packs[number]; pack.id == id) {
-      if (const Locked locked(*this, pack.lock); pack.state != Pack::State::kFree && pack.id == id) {
+      // One that is to have an heir must gain no block, which that would lack.
+      if (const Locked locked(*this, pack.lock); pack.state != Pack::State::kFree && pack.id == id && pack.heir == 0 &&
+                                                 (pack.pins == 0 || pack.listed_as == id)) {
+        pack.listed_as = id;
         ++pack.pins;
         return number;
       }
@@ -94,7 +109,8 @@ PackNumber Tables::enter(PackId id, const PackFile& file, const std::filesystem:
     slots[place_at(number, pack.slots++)] = {kZeros, listed.end, listed.sum};
     pack.written += std::exchange(end, listed.end) != listed.end && writer != kAnotherHost ? 1 : 0;
   }
-  pack.id = id;
+  pack.is_published = true;
+  pack.id = pack.listed_as = id;
   ++pack.pins;
   return number;
 }

@@ -60,19 +60,24 @@ struct alignas(64) Pack {
 
   Lock lock;
   std::atomic<State> state;
-  std::atomic<uint32_t> buffer;  // From 1, while its blocks can be read from there.
-  std::atomic<uint32_t> live;    // Its blocks that something refers to.
-  std::atomic<uint32_t> pins;    // While it has any, its file stays.
-  std::atomic<bool> is_thinned;  // By a Merger.
+  std::atomic<uint32_t> buffer;    // From 1, while its blocks can be read from there.
+  std::atomic<uint32_t> live;      // Its blocks that something refers to.
+  std::atomic<uint32_t> pins;      // While it has any, its file stays.
+  std::atomic<bool> is_thinned;    // By a Merger.
+  std::atomic<bool> is_published;  // Its file has had a second name.
+  std::atomic<bool> is_final;  // It is saved with the guests' final files, so moving its blocks would only double them.
   uint32_t writer;
   uint32_t slots;
   uint32_t most_slots;
   uint32_t free_slot;             // From 1.
-  std::atomic<uint32_t> written;  // The blocks in its file. Of another host's, only those that have been used here.
+  std::atomic<uint32_t> written;  // The blocks for its file. Of another host's, only those that have been used here.
   PackNumber next_free;
   uint64_t serial;  // Its file's name. No other pack of the Store has it.
-  PackId id;
-  PackSummary summary;  // The checksum is 0 until someone needs it, if the pack came from a checkpoint.
+  std::atomic<PackId> id;
+  // While it is pinned. If that is not its id, it is that of its heir: a pack with the same slots but no dead blocks.
+  std::atomic<PackId> listed_as;
+  std::atomic<PackNumber> heir;  // Once that is made. This pack then has a pin on it, and no file.
+  PackSummary summary;           // The checksum is 0 until someone needs it, if the pack came from a checkpoint.
 };
 
 struct alignas(64) Writer {
@@ -113,6 +118,8 @@ struct Tables {
   std::array<Pack, kMostPacks> packs;
   std::array<std::array<BlockId, kShards>, 2 * kMostBlocks / kShards> buckets;
   std::array<Entry, kMostBlocks> entries;
+  // For each pack that is to have an heir, a bit for each slot that a Listing has named.
+  std::array<std::array<std::atomic<uint64_t>, kMostSlots / 64>, kMostPacks> listed;
   alignas(kBlockBytes) std::array<Slot, kMostPacks * kMostSlots> slots;
   // The buffers follow.
 
@@ -120,6 +127,13 @@ struct Tables {
     return reinterpret_cast<uint8_t*>(this + 1) + (buffer - 1) * kBufferBytes + slot * kBlockBytes;
   }
   [[nodiscard]] uint32_t start_of(Place place) const { return slot_of(place) == 0 ? 0 : slots[place - 1].end; }
+  [[nodiscard]] bool is_live(Place place) const {
+    return slots[place].block != kZeros && entries[slots[place].block].place == place;
+  }
+  [[nodiscard]] bool is_listed(Place place) const {
+    return (listed[pack_of(place)][slot_of(place) / 64] >> place % 64 & 1) != 0;
+  }
+  void mark_as_listed(Place place) { listed[pack_of(place)][slot_of(place) / 64] |= uint64_t{1} << place % 64; }
   [[nodiscard]] Shard& shard_of(const Name& name) { return shards[name.low % kShards]; }
   [[nodiscard]] std::filesystem::path path_of(uint64_t serial) const;
   [[nodiscard]] uint32_t slots_in_a_full_pack() const;
@@ -128,6 +142,8 @@ struct Tables {
 
   // Needs the pack's lock.
   void seal(PackNumber number);
+  // The same, before its first pin.
+  void promise_heir(PackNumber number);
   void free_buffer_of(Pack& pack);
   // It is kBusy and has no buffer.
   PackNumber make_pack(uint32_t writer);
@@ -138,6 +154,9 @@ struct Tables {
   void unpin(PackNumber number);
 
   void ring();
+
+ private:
+  [[nodiscard]] PackId id_for(uint64_t serial) const;
 };
 
 class Locked {

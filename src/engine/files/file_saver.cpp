@@ -136,7 +136,7 @@ std::vector<WrittenPack> FileSaver::finish() {
     return {};
   }
   std::filesystem::create_directory(folder_);
-  FinalPacks packs(store_, std::move(blocks_), folder_);
+  FinalPacks packs(store_, blocks_, folder_);
   CatalogWriter catalog(folder_ / fmt::format("{}{}", kCatalogPrefix, worker_));
   size_t extent = 0;
   size_t block = 0;

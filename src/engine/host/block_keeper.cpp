@@ -100,6 +100,8 @@ void BlockKeeper::begin_checkpoint(Instant committed) {
   const std::scoped_lock lock(mutex_);
   committed_ = committed;
   std::erase_if(listed_, [&](const auto& checkpoint) { return checkpoint.first != committed; });
+  // Packs that only a checkpoint which did not count had kept can be collected now.
+  keeper_.ring();
 }
 
 bool BlockKeeper::is_new(Instant at, PackId pack) {

@@ -91,6 +91,33 @@ def test_rewritten_blocks_give_their_room_back(simclock):
     assert run.wait().stdout("g0") == "0 wrong\n"
 
 
+def test_a_checkpoint_of_rewritten_files_has_next_to_no_dead_blocks(simclock):
+    scenario = churners(simclock, 1, 48, 0, 200)
+    with simclock.held_at(2) as gate:
+        run = simclock.start(scenario, hosts=3, checkpoint_every="1h")
+        until(run, lambda line: line["virtual_ns"] == 2e9)
+        run.process.send_signal(signal.SIGINT)
+        run.wait(status=None)
+    assert 2 * 48 * MIB < bytes_in(live_glob(run.dir, "agents/*/runs/*/checkpoints/*/*")) < 2.25 * 48 * MIB
+    resumed = simclock.start_resume(run.dir).wait()
+    assert resumed.stdout("g0") == "0 wrong\n"
+    assert resumed.summary["recoveries"][-1]["resumed_from_ns"] == gate.nanoseconds
+
+
+def test_workers_save_equal_final_files_once(simclock):
+    """Each file lies thinly among blocks that are not saved, so its blocks have to be gathered."""
+    program = compile_c(simclock, (PROGRAMS / "two_files_in_turn.c").read_text())
+    guests = {
+        f"g{number}": {"run": f"{program} 9 14 400 {number + 1}", "cpu": "free", "access": {"latency": "50ms"}}
+        for number in range(4)
+    }
+    scenario = {"duration": "100s", "guests": guests}
+    run = simclock.run(scenario, cores=4, placement="spread")
+    assert len(live_glob(run.dir, "agents/host0/runs/*/files/*/catalog*")) > 1
+    assert bytes_in(live_glob(run.dir, "agents/host0/runs/*/files/*/*")) < 1.9 * 9 * 400 * 4096
+    assert len({(run.dir / "guests" / guest / "files/kept").read_bytes() for guest in guests}) == 1
+
+
 def test_collecting_leaves_the_records_their_room(simclock, make_rig):
     rig = make_rig(1)
     rig.resize_disk(0, "170m")

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <ranges>
 #include <set>
 #include <thread>
 
@@ -135,6 +136,15 @@ class Blocks : public ::testing::Test {
     return packs;
   }
 
+  // A file with several names counts once.
+  [[nodiscard]] uint64_t distinct_bytes() const {
+    double bytes = 0;
+    for (const auto& entry : fs::recursive_directory_iterator(folder_.path)) {
+      bytes += entry.is_regular_file() ? static_cast<double>(entry.file_size()) / entry.hard_link_count() : 0;
+    }
+    return bytes;
+  }
+
   ScratchFolder folder_;
   FileDescriptor memory_ = Store::create(folder_.path, kWriters);
   Random random_{1, "blocks"};
@@ -207,6 +217,65 @@ TEST_F(Blocks, RewrittenAtRandomTakeBoundedRoom) {
     }
   }
   EXPECT_TRUE(file.is_right());
+}
+
+// A host has two checkpoints until the later one counts, and so has the host with their copies.
+TEST_F(Blocks, RewrittenAtRandomTakeTwiceTheirSizeInTwoCheckpoints) {
+  constexpr uint64_t kSize = 48 * kMiB;
+  for (const size_t percent : {10, 35, 200}) {
+    File file(Store::create(folder_.path, 1), 0, kSize / kBlockBytes);
+    uint64_t number = 1;
+    const auto write = [&](size_t at) {
+      file.write(at, number += 3);
+      number % 256 == 0 ? file.settle() : void();
+    };
+    std::ranges::for_each(std::views::iota(size_t{0}, file.blocks.size()), write);
+    Saved last(file, folder_.path / "0");
+    for (int round = 1; round <= (percent < 100 ? 6 : 2); ++round) {
+      for (size_t changes = 0; changes < file.blocks.size() * percent / 100; ++changes) {
+        write(random_.below(file.blocks.size()));
+      }
+      Saved next(file, folder_.path / std::to_string(round));
+      file.settle();
+      ASSERT_LT(distinct_bytes(), (percent == 10   ? 1.7
+                                   : percent == 35 ? 1.95
+                                                   : 2.1) *
+                                      kSize)
+          << percent << "% in round " << round;
+      fs::remove_all(std::exchange(last, std::move(next)).folder);
+    }
+    last.restore(file);
+    EXPECT_TRUE(file.is_right());
+    file.fill(0);
+    file.settle();
+    fs::remove_all(last.folder);
+  }
+}
+
+TEST_F(Blocks, ThatDieOrMoveAfterTheirListingAreInTheirPacksHeir) {
+  File file(memory_, 0, 10 * kBlocksInAMiB);
+  File other(memory_, 1, file.blocks.size());
+  file.fill(1);
+  other.fill(1);
+  file.settle();
+  for (size_t at = 0; at < file.blocks.size(); ++at) {
+    at % 4 != 0 ? file.write(at, 0) : void();
+    at % 4 != 1 ? other.write(at, 0) : void();
+  }
+  const uint64_t before = file.store.bytes_on_disk();
+  std::optional<Saved> late;
+  const Saved saved(file, folder_.path / "saved", [&] {
+    file.fill(0);
+    late.emplace(other, folder_.path / "saved");
+  });
+  file.settle();
+  EXPECT_LT(distinct_bytes(), 0.8 * before);
+  EXPECT_TRUE(other.is_right());
+  for (const Saved* each : {&saved, &std::as_const(*late)}) {
+    File elsewhere(Store::create(folder_.path, 1), 0, file.blocks.size());
+    each->restore(elsewhere);
+    EXPECT_TRUE(elsewhere.is_right());
+  }
 }
 
 TEST_F(Blocks, ThatDieWakeAKeeperBeforeHalfAreDead) {
@@ -306,6 +375,20 @@ TEST_F(Blocks, ThatTheDiskHasDamagedAreNeverReadMovedOrAdopted) {
   EXPECT_TRUE(file.is_right(1, 100));
   File elsewhere(Store::create(folder_.path, 1), 0, file.blocks.size());
   EXPECT_THROW(saved.restore(elsewhere), std::runtime_error);
+  for (size_t at = 0; at < file.blocks.size(); ++at) {
+    at % 64 != 0 ? file.write(at, 0) : void();
+  }
+  EXPECT_THROW(Saved(file, folder_.path / "heirs"), std::runtime_error);
+  EXPECT_TRUE(file.is_right(64, 100));
+}
+
+TEST_F(Blocks, ThatTheDiskHasDamagedAreNeverCollected) {
+  File file(memory_, 0, 24 * kBlocksInAMiB);
+  file.fill(1);
+  file.settle();
+  for (const fs::path& pack : live_packs()) {
+    FileDescriptor::open(pack, O_WRONLY).write_all(as_view("rot"));
+  }
   for (size_t at = 0; at < file.blocks.size(); ++at) {
     at % 64 != 0 ? file.write(at, 0) : void();
   }
