@@ -93,11 +93,30 @@ def test_a_study_gives_more_hosts_to_a_run_that_outgrows_its_own(simclock, make_
     assert study.wait().said.count(": completed") == 5
 
 
-def test_an_upgrade_under_running_agents_stops_no_run(simclock, make_rig, hoarders):
+def installed_copy(simclock):
     installed = simclock.fresh_path("bin")
     installed.mkdir()
     for name in "simclock", "simclock-worker":
         shutil.copy(SIMCLOCK.parent / name, installed)
+    return installed
+
+
+def test_a_build_that_is_copied_over_an_idle_agent_leaves_it_its_own(simclock, make_rig):
+    installed = installed_copy(simclock)
+    rig = make_rig(1)
+    rig.kill_agent(0)
+    rig.start_agent(0, program=installed / "simclock")
+    os.link(installed / "simclock-worker", installed / "first")
+    subprocess.run(["cp", "-f", "/bin/true", installed / "simclock-worker"], check=True)
+    assert not rig.workers(0)
+    assert rig.start({"duration": "1s", "guests": {"a": {"run": "echo here"}}}).wait().stdout("a") == "here\n"
+    rig.kill_agent(0)
+    overwrite = ["cp", "/bin/true", installed / "first"]
+    wait_for(lambda: subprocess.run(overwrite).returncode == 0, "the program to be let go")
+
+
+def test_an_upgrade_under_running_agents_stops_no_run(simclock, make_rig, hoarders):
+    installed = installed_copy(simclock)
     rig = make_rig(3)
     for host in rig.hosts:
         rig.kill_agent(host)
