@@ -69,6 +69,9 @@ class FileSink {
   virtual void begin(std::string_view relative_path, uint32_t mode) = 0;
   // May come next in place of all else, for a file that has the very bytes of one that was sent with the scenario.
   virtual void end_as_sent(const ContentId& id) = 0;
+  // May come first for a regular file that may have several names, each with the same `identity`. Returns true if an
+  // earlier one had it. The entry has then ended as that did.
+  virtual bool end_as_other_name(uint64_t identity) = 0;
   virtual void contents(uint64_t offset, ByteView bytes) = 0;
   // In place of those, for whole blocks that are in the host's store, and stay there.
   virtual void stored_blocks(uint64_t first, std::span<const blocks::BlockId> blocks) = 0;

@@ -85,6 +85,11 @@ std::string checksum_of(const std::string& path, Duration file_time) {
   return std::string(finder.has_found_in_whole(file.get()) ? Sighting::kClosed : as_text(bytes_of(checksum.value())));
 }
 
+bool may_have_twins(const std::string& file, const struct stat& status) {
+  return S_ISREG(status.st_mode) && status.st_nlink > 1 && (status.st_mode & S_IXUSR) == 0 &&
+         is_shown(file, status.st_mode);
+}
+
 }  // namespace
 
 // The host's logs differ on every host, and servers want to append to them, so guests get only their folders.
@@ -93,14 +98,10 @@ bool is_shown(const std::string& path, uint32_t mode) {
   return S_ISDIR(mode) ? !is_agents_runs(path) : S_ISLNK(mode) || (S_ISREG(mode) && !among_logs);
 }
 
-std::string twins_at(const std::string& path) {
-  const auto may_have_twins = [](const std::string& file, const struct stat& status) {
-    return S_ISREG(status.st_mode) && status.st_nlink > 1 && (status.st_mode & S_IXUSR) == 0 &&
-           is_shown(file, status.st_mode);
-  };
-  const struct stat own = status_if_offered(path);
-  const fs::path folder = S_ISDIR(own.st_mode) ? fs::path(path) : fs::path(path).parent_path();
-  if ((!S_ISDIR(own.st_mode) && !may_have_twins(path, own)) || access(folder.c_str(), R_OK | X_OK) != 0) {
+bool may_have_twins(const std::string& file) { return may_have_twins(file, status_if_offered(file)); }
+
+std::string twins_in(const fs::path& folder) {
+  if (!S_ISDIR(status_if_offered(folder).st_mode) || access(folder.c_str(), R_OK | X_OK) != 0) {
     return {};
   }
   const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir(folder.c_str()), closedir);
@@ -113,7 +114,7 @@ std::string twins_at(const std::string& path) {
   }
   std::set<std::string> groups;
   for (const auto& [inode, names] : by_inode) {
-    if (names.size() < 2 || (!S_ISDIR(own.st_mode) && !names.contains(fs::path(path).filename()))) {
+    if (names.size() < 2) {
       continue;
     }
     // Some file systems list one number for many files, and a mount hides the name that it lies on.
@@ -124,7 +125,7 @@ std::string twins_at(const std::string& path) {
       }
     }
     for (const auto& [file, group] : by_file) {
-      if (listed_entries(group).size() > 1 && (S_ISDIR(own.st_mode) || file == std::pair(own.st_dev, own.st_ino))) {
+      if (listed_entries(group).size() > 1) {
         groups.insert(group + '/');
       }
     }
@@ -138,6 +139,17 @@ std::vector<std::vector<std::string_view>> groups_in(std::string_view twins) {
     groups.push_back(listed_entries(twins.substr(0, end)));
   }
   return groups;
+}
+
+std::map<std::string, std::string> twins_by_name(std::string_view twins) {
+  std::map<std::string, std::string> answers;
+  for (const std::vector<std::string_view>& group : groups_in(twins)) {
+    const uint64_t count = group.size();
+    for (const std::string_view name : group) {
+      answers.emplace(name, std::string(as_text(bytes_of(count))).append(group.front()));
+    }
+  }
+  return answers;
 }
 
 Duration host_file_time(int64_t epoch_seconds) {
@@ -163,7 +175,18 @@ void restamp_bytecode(MutableByteView start, Duration file_time) {
   copy_bytes(bytes_of(source_time), start.data() + offsetof(BytecodeHeader, source_time));
 }
 
-uint64_t hash_of_answer(std::string_view question, int64_t epoch_seconds) {
+std::string HostAnswers::twins_of(const fs::path& file) {
+  if (!may_have_twins(file)) {
+    return {};
+  }
+  auto known = twins_.find(file.parent_path());
+  if (known == twins_.end()) {
+    known = twins_.emplace(file.parent_path(), twins_by_name(twins_in(file.parent_path() / ""))).first;
+  }
+  return known->second[file.filename()];
+}
+
+uint64_t HostAnswers::hash_of(std::string_view question) {
   const std::string path(question.substr(1));
   const struct stat status = status_if_offered(path);
   switch (static_cast<Sighting::Kind>(question.front() - '0')) {
@@ -176,9 +199,9 @@ uint64_t hash_of_answer(std::string_view question, int64_t epoch_seconds) {
     case Sighting::Kind::kListing:
       return S_ISDIR(status.st_mode) ? hash64(as_view(listing_of(path))) : 0;
     case Sighting::Kind::kTwins:
-      return hash64(as_view(twins_at(path)));
+      return hash64(as_view(S_ISDIR(status.st_mode) ? twins_in(path) : twins_of(path)));
     default:
-      return S_ISREG(status.st_mode) ? hash64(as_view(checksum_of(path, host_file_time(epoch_seconds)))) : 0;
+      return S_ISREG(status.st_mode) ? hash64(as_view(checksum_of(path, host_file_time(epoch_seconds_)))) : 0;
   }
 }
 

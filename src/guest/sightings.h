@@ -24,12 +24,13 @@ struct Sighting {
     kLink = 1,      // The target.
     kListing = 2,   // For each entry, by name: a DT_ byte, the name and a zero. kClosed if it may not be listed.
     kContents = 3,  // The 8 bytes of its checksum, or kClosed.
-    kTwins = 6,     // See twins_at.
+    kTwins = 6,     // See twins_in for a folder, and twins_by_name for a file.
     // These are never logged.
     kBlockSums = 4,
     kSentAs = 5,      // The ContentId of a large file of the scenario.
     kEarlier = 7,     // The hash of the answer that an earlier epoch gave, under the question_about it.
     kImageIndex = 8,  // Under the name of the image in the bundle.
+    kFoundTwins = 9,  // The kTwins of a file that nobody may have asked for. Under its folder and a slash, nothing.
   };
   static constexpr std::string_view kClosed = "/";
 

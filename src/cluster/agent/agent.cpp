@@ -324,9 +324,10 @@ Facts Agent::gather_facts(HostedRun& run, const fs::path& folder, const Inquiry&
   for (size_t index = 0; index < fingerprints.size(); ++index) {
     facts.fingerprints[inquiry.files[index]] = fingerprints[index];
   }
+  guest::HostAnswers answers(inquiry.epoch_seconds);
   for (const std::string& question : inquiry.questions) {
     const DiskWait waiting(folder);
-    facts.fingerprints[question] = guest::hash_of_answer(question, inquiry.epoch_seconds);
+    facts.fingerprints[question] = answers.hash_of(question);
   }
   facts.traits = measure_traits();
   facts.round_trip = inquiry.neighbour ? time_round_trip(*inquiry.neighbour) : std::nullopt;

@@ -28,7 +28,7 @@ struct Inquiry {
   bool run_has_ended = false;     // Its end is saved on two hosts, so no checkpoint is needed.
   bool run_is_abandoned = false;  // No ledger of it was ever proposed, so its folder may go.
   bool run_is_replaced = false;   // Its study begins it again under another id, so it needs this host no more.
-  // For guest::hash_of_answer. The answers come among the fingerprints.
+  // For guest::HostAnswers. The answers come among the fingerprints.
   std::vector<std::string> questions;
   int64_t epoch_seconds = 0;
   std::optional<Proof> proof;  // Another host's, for this one to keep too.

@@ -18,6 +18,7 @@ void FileSaver::save(uint32_t local, GuestId id, guest::Guest& guest) {
   local_ = local;
   guest_ = id;
   last_number_ = 0;
+  endings_.clear();
   guest.export_files(*this);
   if (failure_) {
     std::rethrow_exception(failure_);
@@ -26,16 +27,42 @@ void FileSaver::save(uint32_t local, GuestId id, guest::Guest& guest) {
 
 void FileSaver::begin(std::string_view path, uint32_t mode) {
   is_regular_ = S_ISREG(mode);
+  identity_.reset();
   if (!failure_) {
     record_({local_, FileStep::Kind::kBegin, mode, as_view(path)});
   }
 }
 
-void FileSaver::end_as_sent(const ContentId& id) {
-  if (!failure_) {
-    const records::FileReference reference{id.low, id.high};
-    record_({local_, FileStep::Kind::kOnHosts, id.size, bytes_of(reference).first(reference.kBytesWithoutNumber)});
+void FileSaver::end_as_sent(const ContentId& id) { end_as({id}); }
+
+bool FileSaver::end_as_other_name(uint64_t identity) {
+  const auto earlier = endings_.find(identity);
+  earlier != endings_.end() ? end_as(earlier->second) : void(identity_ = identity);
+  return earlier != endings_.end();
+}
+
+void FileSaver::end_as(const Ending& ending) try {
+  if (failure_) {
+    return;
   }
+  if (identity_) {
+    endings_.emplace(*identity_, ending);
+  }
+  if (!ending.id) {
+    return record_({local_, FileStep::Kind::kEnd, 0});
+  }
+  const ContentId& id = *ending.id;
+  if (!ending.file) {
+    const records::FileReference reference{id.low, id.high};
+    return record_(
+        {local_, FileStep::Kind::kOnHosts, id.size, bytes_of(reference).first(reference.kBytesWithoutNumber)});
+  }
+  const bool is_first = *ending.file == files_.size();
+  files_.push_back(
+      {guest_, ++last_number_, id, extents_.size(), blocks_.size(), is_first ? std::nullopt : ending.file});
+  record_({local_, FileStep::Kind::kOnHosts, id.size, bytes_of(records::FileReference{id.low, id.high, last_number_})});
+} catch (const std::exception&) {
+  failure_ = std::current_exception();
 }
 
 void FileSaver::contents(uint64_t offset, ByteView bytes) try {
@@ -108,25 +135,23 @@ void FileSaver::end(uint64_t size) try {
   if (failure_) {
     return;
   }
-  if (!is_regular_ || size == 0) {
+  if (!is_regular_) {
     return record_({local_, FileStep::Kind::kEnd, size});
+  }
+  if (size == 0) {
+    return end_as({});
   }
   close_block();
   const ContentId id = summer_.finish(size);
-  File file{guest_, ++last_number_, id};
   const auto [first, last] = distinct_files_.equal_range(id);
-  if (const auto same = std::find_if(first, last, [this](const auto& each) { return has_blocks_of(each.second); });
-      same != last) {
-    file.repeats = same->second;
+  auto same = std::find_if(first, last, [this](const auto& each) { return has_blocks_of(each.second); });
+  if (same != last) {
     extents_.resize(last_file().extents_end);
     blocks_.resize(last_file().blocks_end);
   } else {
-    distinct_files_.emplace(id, files_.size());
+    same = distinct_files_.emplace(id, files_.size());
   }
-  file.extents_end = extents_.size();
-  file.blocks_end = blocks_.size();
-  files_.push_back(file);
-  record_({local_, FileStep::Kind::kOnHosts, size, bytes_of(records::FileReference{id.low, id.high, file.number})});
+  end_as({id, same->second});
 } catch (const std::exception&) {
   failure_ = std::current_exception();
 }

@@ -40,13 +40,20 @@ class FileSaver final : public guest::FileSink {
     size_t blocks_end = 0;
     std::optional<size_t> repeats;  // The position of an earlier one with the same blocks. It then has none itself.
   };
+  // How a regular file has ended.
+  struct Ending {
+    std::optional<ContentId> id;  // Unless it is empty.
+    std::optional<size_t> file;   // The position of the first with its blocks, unless it was sent with the scenario.
+  };
 
   void begin(std::string_view path, uint32_t mode) override;
   void end_as_sent(const ContentId& id) override;
+  bool end_as_other_name(uint64_t identity) override;
   void contents(uint64_t offset, ByteView bytes) override;
   void stored_blocks(uint64_t first, std::span<const blocks::BlockId> blocks) override;
   void end(uint64_t size) override;
 
+  void end_as(const Ending& ending);
   [[nodiscard]] bool has_blocks_of(size_t file) const;
   void close_block();
   void put_block(uint64_t number, const uint8_t* bytes);
@@ -61,7 +68,9 @@ class FileSaver final : public guest::FileSink {
 
   uint32_t local_ = 0;
   GuestId guest_ = 0;
-  uint32_t last_number_ = 0;  // Of that guest's files.
+  uint32_t last_number_ = 0;            // Of that guest's files.
+  std::map<uint64_t, Ending> endings_;  // Of those that have several names, by their identities.
+  std::optional<uint64_t> identity_;
   bool is_regular_ = false;
   ContentSummer summer_;
   std::optional<uint64_t> open_block_;  // Of which `block_` holds what has come.

@@ -31,6 +31,8 @@ void FileIntake::on_notice(const InitNotice& notice, ByteView bytes) {
     is_attempt_over_ = true;
   } else if (!written_) {
     return;
+  } else if (notice.kind == Kind::kFileIdentity) {
+    written_ = sink_.end_as_other_name(notice.value) ? std::nullopt : written_;
   } else if (notice.kind == Kind::kFileId && bytes.size() == sizeof(ContentId)) {
     const auto id = load<ContentId>(bytes.data());
     if (const auto path = guest::path_of_sent(id)) {

@@ -58,6 +58,10 @@ class WorkersFileSink final : public guest::FileSink {
     const Machine::WorkerScope scope;
     sink_.end_as_sent(id);
   }
+  bool end_as_other_name(uint64_t identity) override {
+    const Machine::WorkerScope scope;
+    return sink_.end_as_other_name(identity);
+  }
   void contents(uint64_t offset, ByteView bytes) override {
     const Machine::WorkerScope scope;
     sink_.contents(offset, bytes);

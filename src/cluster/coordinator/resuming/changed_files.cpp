@@ -35,8 +35,9 @@ ChangedFile changed_everywhere(const std::string& question) {
 }  // namespace
 
 std::optional<ChangedFile> find_changed_file(const Fingerprints& answers, int64_t epoch_seconds) {
+  guest::HostAnswers now(epoch_seconds);
   for (const std::string& question : questions_in(answers)) {
-    if (guest::hash_of_answer(question, epoch_seconds) != answers.at(question)) {
+    if (now.hash_of(question) != answers.at(question)) {
       return changed_everywhere(question);
     }
   }

@@ -125,7 +125,9 @@ class Process {
   bool subreaper = false;
   bool has_execed = false;
   bool has_begun_to_exit = false;
-  bool holds_parent = false;  // From vfork until exec or exit.
+  bool has_ended_all_calls = false;  // For that exit.
+  int thread_in_a_call = 0;          // The last one that was found to hold that exit up.
+  bool holds_parent = false;         // From vfork until exec or exit.
   WaitQueue child_changes;
   WaitQueue exit_waiters;
   WaitQueue thread_exits;

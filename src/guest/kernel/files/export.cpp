@@ -50,6 +50,13 @@ void export_node(Node& node, const std::string& path, guest::FileSink& sink, uin
     if (refer_to(file->contents(), sink)) {
       return;
     }
+    // Its folder keeps each node that has been loaded, so no other gets its address.
+    bool has_ended = false;
+    in_worker(
+        [&] { has_ended = file->has_other_names() && sink.end_as_other_name(reinterpret_cast<uintptr_t>(file)); });
+    if (has_ended) {
+      return;
+    }
     file->contents().for_each_chunk(hand_over, export_stored_blocks(*file, sink));
     size = file->size();
   } else if (const auto* link = dynamic_cast<const Symlink*>(&node)) {

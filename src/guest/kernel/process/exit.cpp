@@ -149,6 +149,20 @@ void remove_thread(Thread& thread) {
   process.thread_exits.notify();
 }
 
+// Each thread asks in turn, so the answer must not take a look at them all.
+bool has_a_call_to_end(Process& process) {
+  const auto is_in_call = [&](const Thread* each) {
+    return each != nullptr && &each->process() == &process && each->step != Step::kExit;
+  };
+  if (process.has_ended_all_calls || is_in_call(process.kernel().processes().find_thread(process.thread_in_a_call))) {
+    return !process.has_ended_all_calls;
+  }
+  const auto found = std::ranges::find_if(process.threads(), is_in_call);
+  process.has_ended_all_calls = found == process.threads().end();
+  process.thread_in_a_call = process.has_ended_all_calls ? 0 : (*found)->tid();
+  return !process.has_ended_all_calls;
+}
+
 // The last close of a deleted file frees its pages, and has to wait for those that the disk has. That of a raw device
 // also writes the dirty ones.
 bool may_hold_its_closer(File* open) {
@@ -217,8 +231,7 @@ bool is_kept_from_exit(Thread& thread, int status) {
     drop_ring_work(process);
   }
   thread.drop_waits();
-  const auto has_call_to_end = [](const Thread* each) { return each->step != Step::kExit; };
-  if (std::ranges::none_of(process.threads(), has_call_to_end) && !waits_for_async_io(thread)) {
+  if (!has_a_call_to_end(process) && !waits_for_async_io(thread)) {
     close_files_that_wait(thread);
     if (!thread.is_held_by_disk()) {
       return false;

@@ -28,11 +28,15 @@ namespace fs = std::filesystem;
 using Kind = InitNotice::Kind;
 
 // Holes are skipped.
-void export_file(uint32_t depth, const std::string& name, const std::string& shown, const struct stat& status) {
+void export_file(uint32_t depth, const std::string& name, const std::string& shown, const struct stat& status,
+                 std::optional<uint64_t> identity) {
   const FileDescriptor file = FileDescriptor::open(name, O_RDONLY);
   // This reads all of it, so a file that cannot be read is never begun.
   const ContentId id = content_id_of(file, status.st_size);
   notify({Kind::kFileBegin, depth, status.st_mode}, as_view(shown));
+  if (identity) {
+    notify({.kind = Kind::kFileIdentity, .value = *identity});
+  }
   notify({Kind::kFileId}, bytes_of(id));
   Bytes piece(SIMCLOCK_MAX_PAYLOAD - sizeof(InitNotice));
   for (off_t offset = 0; (offset = lseek(file.get(), offset, SEEK_DATA)) >= 0;) {
@@ -104,7 +108,9 @@ NamesByFolder find_changed_links(const fs::path& top) {
 
 class TreeExport {
  public:
-  TreeExport(const FileDescriptor& staging, const scenario::Guest& guest) : staging_(staging), guest_(guest) {}
+  // In a second boot, the first name of a file may be one that the first boot has cut short.
+  TreeExport(const FileDescriptor& staging, const scenario::Guest& guest, bool is_first_boot)
+      : staging_(staging), guest_(guest), is_first_boot_(is_first_boot) {}
 
   // A mount that is not the working folder's, though it may lie in that.
   void leave_out(const std::string& path) {
@@ -184,6 +190,7 @@ class TreeExport {
     fs::path path;                                            // From the top.
     std::optional<std::pair<std::string, mode_t>> held_back;  // Its name and mode, until something in it is exported.
   };
+  using FileKey = std::tuple<dev_t, ino_t, off_t, time_t, long>;
   struct Moved {
     std::string name;
     mode_t mode = 0;
@@ -258,6 +265,20 @@ class TreeExport {
     }
   }
 
+  // A file's contents go only with its first name.
+  void export_once(uint32_t depth, const std::string& name, const std::string& shown, const struct stat& status) {
+    if (status.st_nlink < 2 || !is_first_boot_) {
+      return export_file(depth, name, shown, status, std::nullopt);
+    }
+    const FileKey key{status.st_dev, status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+    if (const auto known = identities_.find(key); known != identities_.end()) {
+      notify({Kind::kFileBegin, depth, status.st_mode}, as_view(shown));
+      return notify({.kind = Kind::kFileIdentity, .value = known->second});
+    }
+    export_file(depth, name, shown, status, ++last_identity_);
+    identities_[key] = last_identity_;
+  }
+
   void export_entry(const Level& level, const std::string& name) {
     struct stat status {};
     check_call(lstat(name.c_str(), &status), "stat");
@@ -273,7 +294,7 @@ class TreeExport {
       export_held_back();
     }
     if (S_ISREG(status.st_mode)) {
-      export_file(level.depth, name, shown, status);
+      export_once(level.depth, name, shown, status);
     } else if (S_ISLNK(status.st_mode)) {
       const std::string target = fs::read_symlink(name);
       const bool is_marked = scenario::may_lead_out(target) && is_changed(place_ / level.path / target);
@@ -329,6 +350,9 @@ class TreeExport {
   const FileDescriptor& staging_;
   const scenario::Guest& guest_;
   fs::path place_;  // Where programs see the top of the tree that is being exported.
+  bool is_first_boot_;
+  std::map<FileKey, uint64_t> identities_;  // Of the files with several names that have been exported whole.
+  uint64_t last_identity_ = 0;
   FileDescriptor top_;
   fs::path top_path_;
   FileDescriptor given_top_;  // In the lower layer, if that has it.
@@ -362,7 +386,7 @@ void save_for_another_boot() {
   notify({Kind::kSynced});
 }
 
-void export_files(const FileDescriptor& staging, const scenario::Guest& guest) {
+void export_files(const FileDescriptor& staging, const scenario::Guest& guest, bool is_first_boot) {
   using Saving = scenario::Area::Saving;
   check_call(fchdir(staging.get()), "leave the programs' root");
   const scenario::Layout layout(guest);
@@ -372,7 +396,7 @@ void export_files(const FileDescriptor& staging, const scenario::Guest& guest) {
   const bool has_working_folder = fs::is_directory(path, missing);
   // Otherwise it lies in the overlay, or on a further disk that is about to be mounted on that.
   const bool is_only_in_root = has_working_folder && (guest.image.empty() || is_in_memory(path));
-  TreeExport tree(staging, guest);
+  TreeExport tree(staging, guest, is_first_boot);
   for (const scenario::Area& area : layout.areas()) {
     if (!area.mount) {
       continue;

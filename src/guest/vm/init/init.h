@@ -56,7 +56,7 @@ void change_image(const BootPlan& plan);
 FileDescriptor open_by_id(const FileDescriptor& disk, uint64_t id, int flags);
 void write_kept_sectors(const scenario::Guest& guest);
 void find_lost_damage(const BootPlan& plan);
-void export_files(const FileDescriptor& staging, const scenario::Guest& guest);
+void export_files(const FileDescriptor& staging, const scenario::Guest& guest, bool is_first_boot);
 // What that cannot read is left to a boot that sees only the disks.
 void save_for_another_boot();
 

@@ -45,7 +45,7 @@ void run() {
     supervise(plan, staging);
   }
   try {
-    export_files(staging, plan.guest);
+    export_files(staging, plan.guest, plan.purpose != BootPurpose::kExport);
   } catch (const std::exception&) {
     save_for_another_boot();
     throw;

@@ -103,6 +103,7 @@ struct InitNotice {
     kAllKilled,     // At the end of the run.
     kTrouble,       // The bytes say why init cannot go on.
     kFileBegin,     // `index` is the depth, `value` the mode, and the bytes are its name in its folder.
+    kFileIdentity,  // `value` is the same for all names of a regular file. If it has come before, the file ends here.
     kFileId,        // The bytes are its ContentId, if it is a regular file.
     kFileContents,  // `value` is the offset.
     kFileEnd,       // `value` is the size.

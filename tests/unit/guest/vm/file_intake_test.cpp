@@ -15,6 +15,7 @@ class Transcript final : public guest::FileSink {
  public:
   void begin(std::string_view path, uint32_t /*mode*/) override { text.append(path).append("("); }
   void end_as_sent(const ContentId& /*id*/) override { text += "as sent) "; }
+  bool end_as_other_name(uint64_t /*identity*/) override { return false; }
   void contents(uint64_t /*offset*/, ByteView bytes) override { text.append(as_text(bytes)); }
   void stored_blocks(uint64_t, std::span<const blocks::BlockId>) override { ADD_FAILURE(); }
   void end(uint64_t size) override { text += ")" + std::to_string(size) + " "; }

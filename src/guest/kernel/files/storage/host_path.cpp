@@ -23,6 +23,21 @@ namespace {
 
 using guest::Sighting;
 
+// A folder is searched once for all its files.
+std::string twins_of_file(const std::string& file) {
+  constexpr auto kFound = guest::Sighting::Kind::kFoundTwins;
+  if (!guest::may_have_twins(file)) {
+    return {};
+  }
+  if (const std::string folder = file.substr(0, file.rfind('/') + 1); !guest::sightings::recall(kFound, folder)) {
+    for (const auto& [name, answer] : guest::twins_by_name(guest::twins_in(folder))) {
+      guest::sightings::remember(kFound, folder + name, answer, false);
+    }
+    guest::sightings::remember(kFound, folder, {}, false);
+  }
+  return std::string(guest::sightings::recall(kFound, file).value_or(""));
+}
+
 // Above those that HostPath::inode_of gives.
 uint64_t inode_of_twins(std::string_view folder, std::string_view first_name) {
   constexpr int kBits = 50;
@@ -166,11 +181,12 @@ guest::HostFileStatus HostPath::look_up() const {
   return guest::HostFileStatus::of(status);
 }
 
-std::string_view HostPath::twins() const try {
+std::string_view HostPath::twins(uint32_t type) const try {
   if (!on_host() || (*this / "").is_installed()) {
     return {};
   }
-  return sight(Sighting::Kind::kTwins, [this] { return guest::twins_at(on_this_host()); });
+  return sight(Sighting::Kind::kTwins,
+               [&] { return type == S_IFDIR ? guest::twins_in(on_this_host()) : twins_of_file(on_this_host()); });
 } catch (const std::system_error& error) {
   errno = error.code().value();
   host_failed("look at", on_this_host());
@@ -198,9 +214,9 @@ Result<HostPath::Facts> HostPath::facts() const {
   }
   Facts facts{status.mode, status.size};
   if (S_ISREG(status.mode) && (status.mode & S_IXUSR) == 0) {
-    for (const std::vector<std::string_view>& group : guest::groups_in(twins())) {
-      facts.links = group.size();
-      facts.inode = inode_of_twins(std::string_view(path_).substr(0, path_.rfind('/')), group.front());
+    if (const std::string_view own = twins(S_IFREG); !own.empty()) {
+      facts.links = load<uint64_t>(as_view(own).data());
+      facts.inode = inode_of_twins(std::string_view(path_).substr(0, path_.rfind('/')), own.substr(sizeof(uint64_t)));
     }
   }
   return facts;
@@ -273,7 +289,7 @@ Result<std::vector<NameAndType>> HostPath::list() const {
   }
   const std::string_view listing = sight(Sighting::Kind::kListing, [this] { return read_listing(); });
   std::map<std::string_view, uint64_t> inodes;
-  for (const std::vector<std::string_view>& group : guest::groups_in(twins())) {
+  for (const std::vector<std::string_view>& group : guest::groups_in(twins(S_IFDIR))) {
     std::ranges::for_each(group, [&](std::string_view name) { inodes[name] = inode_of_twins(path_, group.front()); });
   }
   for (const auto entry : guest::listed_entries(listing)) {

@@ -91,8 +91,8 @@ class HostPath {
   std::string_view sight(guest::Sighting::Kind kind, Look look) const;
   [[nodiscard]] guest::HostFileStatus look_up() const;
   [[nodiscard]] std::string read_listing() const;
-  // As guest::twins_at has them. The host's packages have none.
-  [[nodiscard]] std::string_view twins() const;
+  // The answer of the kind kTwins. The host's packages have none.
+  [[nodiscard]] std::string_view twins(uint32_t type) const;
   [[nodiscard]] Result<HostFile> contents() const;
   [[nodiscard]] HostFile readable_contents() const;
 

@@ -76,6 +76,7 @@ class Node : public std::enable_shared_from_this<Node> {
   [[nodiscard]] bool is_folder() const { return type() == S_IFDIR; }
   [[nodiscard]] bool is_regular_or_raw() const { return type() == S_IFREG || type() == S_IFBLK; }
   [[nodiscard]] bool deleted() const { return links_ == 0; }
+  [[nodiscard]] bool has_other_names() const { return links_ > 1; }
 
   // Where it was last seen, by a look-up or through an open file.
   [[nodiscard]] const std::shared_ptr<Directory>& parent() const { return name_.parent; }

@@ -1,0 +1,13 @@
+# Ending many threads took quadratic time
+
+**Found by:** a tester of limits.
+
+**Showed as:** a process that exited with 8,000 threads took 0.7 s of the worker's own time, and one with 31,000 took 12.7 s. We also tried threads that sleep, or wait on barriers, semaphores, conditions, pipes and signals. Making, waking and joining those grew no faster than their number.
+
+**Cause:** each thread that came to its exit looked at all the others, for one that was still in a call.
+
+**Fix:** the process remembers that none is, or which one was. The second run now takes 1.4 s, with the same digest.
+
+**Test:** `test_a_process_ends_its_threads_as_cheaply_as_they_end_themselves`.
+
+**Cost:** none.
