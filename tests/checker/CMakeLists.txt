@@ -3,7 +3,7 @@ add_executable(witness ${sources})
 target_compile_definitions(witness PRIVATE _GNU_SOURCE)
 target_link_libraries(witness PRIVATE pthread)
 
-foreach(preload disk_faults distant sync_log uncounted_links)
+foreach(preload disk_faults distant shortage sync_log uncounted_links)
   add_library(${preload} MODULE ${preload}.c)
   target_compile_definitions(${preload} PRIVATE _GNU_SOURCE)
   target_link_libraries(${preload} PRIVATE dl)

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/cause.h"
 #include "base/disk_wait.h"
 #include "base/error.h"
 #include "base/on_exit.h"
@@ -86,9 +87,15 @@ bool concerns_steward(const Order& order) {
   return commit != nullptr ? commit->ledger.custody.term > 0 : std::holds_alternative<Release>(order.body);
 }
 
+// They are started while the agent can still refuse to join.
+struct SessionThreads {
+  std::unique_ptr<MailboxThread> pulse = std::make_unique<MailboxThread>();
+  std::unique_ptr<MailboxThread> orders = std::make_unique<MailboxThread>();
+};
+
 // Returns why the connection ended.
-std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined, Switchboard& switchboard,
-                          const std::function<void()>& tell_steward) {
+std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined, SessionThreads threads,
+                          Switchboard& switchboard, const std::function<void()>& tell_steward) {
   std::stop_source hanging_up;
   joined.hung_up = hanging_up.get_token();
   const auto session = std::make_shared<const Session>(std::move(joined));
@@ -96,7 +103,8 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
   const OnExit unplug([&] { switchboard.unplug(*session); });
   // Orders wait for the disk, and the coordinator must hear from a host whose disk is only slow.
   std::atomic<WallTime> answered_roll_at = WallClock::now() - kTimeBetweenRollCalls;
-  const std::jthread pulse([&](const std::stop_token& stop) {
+  const auto pulse = std::move(threads.pulse);
+  pulse->post([&](const std::stop_token& stop) {
     StallWatch watch(folder);
     const Duration longest_rest = std::min(session->address_book.host_timeout / 20, kPulseWithoutGuests);
     for (Duration rest = StallWatch::kLookEvery; sleep_for(std::min(longest_rest, rest), stop);) {
@@ -111,7 +119,7 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
       }
     }
   });
-  MailboxThread orders;
+  const auto orders = std::move(threads.orders);
   std::jthread probing;
   std::string cause;
   try {
@@ -134,7 +142,7 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
         });
         return;
       }
-      orders.post([&, order = std::move(order)](const auto&) {
+      orders->post([&, order = std::move(order)](const auto&) {
         run.handle(session, order);
         if (concerns_steward(order)) {
           tell_steward();
@@ -142,12 +150,12 @@ std::string follow_orders(HostedRun& run, const fs::path& folder, Session joined
       });
     });
   } catch (const std::exception& error) {
-    cause = error.what();
+    cause = cause_in(error);
     session->link->close();
   }
   // An order may wait for ever for a disk that has hung, and the workers must not wait with it.
   hanging_up.request_stop();
-  orders.drain();
+  orders->drain();
   run.leave(*session);
   return cause;
 }
@@ -203,7 +211,15 @@ void Agent::hand_over(std::unique_ptr<Channel> channel, Greeting greeting) {
       serve_connection(std::move(*held), greeting);
     });
   } else {
-    std::thread(&Agent::serve_connection, this, std::move(channel), std::move(greeting)).detach();
+    const auto held = std::make_shared<decltype(channel)>(std::move(channel));
+    try {
+      std::thread([this, greeting, held] { serve_connection(std::move(*held), greeting); }).detach();
+    } catch (const std::system_error& error) {
+      // Other calls have no answer for a refusal, and come only after an inquiry.
+      if (std::holds_alternative<Inquiry>(greeting.purpose)) {
+        (*held)->send(as_view(to_wire(Facts{.failure = cause_in(error)})));
+      }
+    }
   }
 }
 
@@ -357,14 +373,15 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
                               Duration patience) {
   const fs::path folder = run_folder(data_folder_, id);
   std::shared_ptr<HostedRun> run;
-  const Facts facts = while_reassuring(*channel, patience, folder, [&] {
-    try {
+  Facts facts;
+  try {
+    facts = while_reassuring(*channel, patience, folder, [&] {
       run = find_run(id);
       return gather_facts(*run, folder, inquiry);
-    } catch (const std::runtime_error& error) {
-      return Facts{.failure = error.what()};
-    }
-  });
+    });
+  } catch (const std::runtime_error& error) {
+    facts = {.failure = cause_in(error)};
+  }
   say(*channel, facts, {kTimeToJoin});
   if (facts.failure) {
     return;
@@ -387,7 +404,9 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
   session.caller = *caller;
   const OnExit hang_up([&, number = *caller] { run->hang_up(number); });
   Joined joined{.ballast = join.ballast};
+  std::optional<SessionThreads> threads;
   try {
+    threads.emplace();
     {
       StallWatch watch(folder);
       const Reassurer reassurer(*channel, patience, [&] { return !tell_of_stall(*channel, watch); });
@@ -400,14 +419,15 @@ void Agent::serve_coordinator(std::unique_ptr<Channel> channel, const std::strin
     }
     take_in_sent_files(*channel, *session.setup, folder, patience, join.founds);
   } catch (const std::exception& error) {
-    return say(*channel, Joined{.refusal = error.what()}, {kTimeToJoin});
+    return say(*channel, Joined{.refusal = cause_in(error)}, {kTimeToJoin});
   }
 
   say(*channel, joined, {kTimeToJoin});
   break_when_cut_off(channel->descriptor(), kTimeoutsToKeepWorking * session.address_book.host_timeout);
   session.link = std::make_shared<Duplex>(std::move(channel));
   log_(fmt::format("joined run {} as {}", id, host_name(join.host)));
-  const std::string cause = follow_orders(*run, folder, std::move(session), switchboard_, [&] { tell_steward(id); });
+  const std::string cause =
+      follow_orders(*run, folder, std::move(session), std::move(*threads), switchboard_, [&] { tell_steward(id); });
   log_(fmt::format("left run {}: {}", id, cause));
 }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/cause.h"
 #include "base/compression.h"
 #include "base/disk_reserve.h"
 #include "base/disk_wait.h"
@@ -126,9 +127,10 @@ Runner::Runner(Workplace& workplace, Start start, Share share)
           give_up({Trouble::Kind::kOtherProgram, error.what()});
         } catch (const std::exception& error) {
           const std::scoped_lock lock(mutex_);
-          give_up(is_lack_of_room(error) && workplace_ != nullptr
-                      ? workplace_->stocktaker.trouble_for(error)
-                      : Trouble{is_fault_of_disk(error) ? Trouble::Kind::kDisk : Trouble::Kind::kHost, error.what()});
+          give_up(
+              is_lack_of_room(error) && workplace_ != nullptr
+                  ? workplace_->stocktaker.trouble_for(error)
+                  : Trouble{is_fault_of_disk(error) ? Trouble::Kind::kDisk : Trouble::Kind::kHost, cause_in(error)});
         }
       }) {}
 

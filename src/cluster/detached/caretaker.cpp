@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/cause.h"
 #include "base/on_exit.h"
 #include "cluster/agent/hosted_run.h"
 #include "cluster/detached/tries_file.h"
@@ -75,8 +76,9 @@ void Caretaker::note(const Seat& seat) {
     seat_ = seat;
     term_ = std::max(term_, seat.vote.ledger().custody.term);
   }
-  if (is_on_duty() && !std::exchange(is_watching_, true)) {
+  if (is_on_duty() && !is_watching_) {
     thread_ = std::jthread(std::bind_front(&Caretaker::watch, this));
+    is_watching_ = true;  // Only now, so that the next call tries again if there was no thread to be had.
   }
 }
 
@@ -141,7 +143,7 @@ void Caretaker::watch(const std::stop_token& stop) {
     try {
       deputy_ ? oversee(stop) : look_for_coordinator(stop);
     } catch (const std::exception& error) {
-      agent_.log(fmt::format("cannot look after run {}: {}", run_, error.what()));
+      agent_.log(fmt::format("cannot look after run {}: {}", run_, cause_in(error)));
     }
   } while (!stop.stop_requested() && has_work());
 }
@@ -379,7 +381,7 @@ Caretaker* Caretakers::inform(const std::string& run, const Seat& seat) {
 void Caretakers::look_at_seat(const std::string& run) try {
   inform(run, agent_.seat_in(run));
 } catch (const std::exception& error) {
-  agent_.log(fmt::format("cannot look after run {}: {}", run, error.what()));
+  agent_.log(fmt::format("cannot look after run {}: {}", run, cause_in(error)));
 }
 
 CaretakerNews Caretakers::answer(const std::string& run, const CaretakerCall& call) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/cause.h"
 #include "base/parallel.h"
 #include "cluster/agent/machine.h"
 #include "cluster/protocol/leader.h"
@@ -180,7 +181,7 @@ bool leave_every_run(Agent& agent, Caretakers& caretakers, std::atomic<uint64_t>
   }
   return count(kStranded) == 0;
 } catch (const std::exception& error) {
-  agent.log(fmt::format("not drained: {}", error.what()));
+  agent.log(fmt::format("not drained: {}", cause_in(error)));
   return false;
 }
 
@@ -190,9 +191,14 @@ bool depart(Agent& agent, Caretakers& caretakers) {
   agent.begin_draining();
   // Its thread may never come back from the disk.
   const auto rounds = std::make_shared<std::atomic<uint64_t>>();
-  std::packaged_task<bool()> leaving([&, rounds] { return leave_every_run(agent, caretakers, *rounds); });
+  const auto leave = [&, rounds] { return leave_every_run(agent, caretakers, *rounds); };
+  std::packaged_task<bool()> leaving(leave);
   std::future<bool> has_left = leaving.get_future();
-  std::thread(std::move(leaving)).detach();
+  try {
+    std::thread(std::move(leaving)).detach();
+  } catch (const std::system_error&) {
+    return leave();
+  }
   for (uint64_t seen = 0; has_left.wait_for(kLongestRound) != std::future_status::ready; seen = *rounds) {
     if (seen == *rounds) {
       agent.log(fmt::format("not drained: the disk of {} does not answer", agent.data_folder().string()));

@@ -1,5 +1,6 @@
 #include "cluster/detached/deputy.h"
 
+#include "base/cause.h"
 #include "base/on_exit.h"
 #include "cluster/coordinator/commands/commands.h"
 #include "cluster/detached/tries_file.h"
@@ -39,7 +40,7 @@ Summary Deputy::coordinate(const AddressBook& hosts, bool is_handed_over, const 
   bulletin_.usage = to_json_text(usage, -1);
   return summary;
 } catch (const std::exception& error) {
-  return {.status = "failed", .reason = error.what(), .remedy = Remedy::kOtherCoordinator};
+  return {.status = "failed", .reason = cause_in(error), .remedy = Remedy::kOtherCoordinator};
 }
 
 void Deputy::note(ProgressLine line, Summary summary) {

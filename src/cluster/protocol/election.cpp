@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/cause.h"
 #include "base/disk_reserve.h"
 
 #include "cluster/protocol/lineage.h"
@@ -101,7 +102,7 @@ Trouble trouble_with_disk(const std::exception& error) {
   return {dynamic_cast<const SpoiltLog*>(&error) != nullptr ? Trouble::Kind::kSpoiltLog
           : is_lack_of_room(error)                          ? Trouble::Kind::kFullDisk
                                                             : Trouble::Kind::kDisk,
-          error.what()};
+          cause_in(error)};
 }
 
 }  // namespace simclock::cluster
