@@ -16,6 +16,7 @@ This page is written by tools/index-journal.
 - [Checking the promises from outside](decisions/cluster/checking-from-outside.md)
 - [Checking what guests read](decisions/cluster/checking-what-guests-read.md)
 - [Checkpoints that cost what changed](decisions/cluster/checkpoints-of-what-changed.md)
+- [How a whole history is chosen over a broken one](decisions/cluster/choosing-a-whole-history.md)
 - [Seven clerks sync most ledgers](decisions/cluster/clerks.md)
 - [Records are committed on two hosts, and recovery is repetition](decisions/cluster/commit-and-recovery.md)
 - [corvid-repair on forty hosts](decisions/cluster/corvid-repair-on-forty-hosts.md)
@@ -24,15 +25,18 @@ This page is written by tools/index-journal.
 - [The files of an ended run are mended without a coordinator](decisions/cluster/ended-runs-need-no-coordinator.md)
 - [Files by content](decisions/cluster/files-by-content.md)
 - [Keeping a real store's data on disk](decisions/cluster/files-on-disk.md)
+- [Heirs of packs](decisions/cluster/heirs-of-packs.md)
 - [Hosts that come and go](decisions/cluster/hosts-that-come-and-go.md)
 - [Hosts that differ](decisions/cluster/hosts-that-differ.md)
 - [Judging hosts, and what a move costs](decisions/cluster/judging-hosts.md)
 - [Room is judged once, from all hosts](decisions/cluster/judging-room-once.md)
 - [Knowing an archive](decisions/cluster/knowing-an-archive.md)
 - [How little disk and time a checkpoint can take](decisions/cluster/limits-of-checkpoints.md)
+- [Horizons, room and recovery on forty hosts](decisions/cluster/limits-on-forty-hosts.md)
 - [Restoring from a few pieces](decisions/cluster/local-pieces.md)
 - [Moving guests while the rest run](decisions/cluster/moves-while-the-rest-run.md)
 - [When to move guests](decisions/cluster/moving-guests.md)
+- [One account of room on each host](decisions/cluster/one-account-of-room.md)
 - [One name for each thing](decisions/cluster/one-name-each.md)
 - [One store of blocks for each host](decisions/cluster/one-store-of-blocks.md)
 - [Where large guests and their copies go](decisions/cluster/placing-large-guests.md)
@@ -56,7 +60,7 @@ This page is written by tools/index-journal.
 - [Three old doubts about the cluster](decisions/cluster/three-old-doubts.md)
 - [Twins of inputs](decisions/cluster/twins-of-inputs.md)
 - [When disks forget](decisions/cluster/two-histories.md)
-- [Why two sound hosts of three can still wait for the third](decisions/cluster/two-voters-of-three-hosts.md)
+- [When two sound hosts of three go on without the third](decisions/cluster/two-voters-of-three-hosts.md)
 - [When guests move for room](decisions/cluster/when-guests-move-for-room.md)
 
 ## decisions/engine
@@ -179,6 +183,7 @@ This page is written by tools/index-journal.
 ## decisions/records
 
 - [A report without a replay](decisions/records/a-report-without-a-replay.md)
+- [Repeats are abridged where room is scarce](decisions/records/abridged-repeats.md)
 - [What `verify` trusts, and how the report reads a run](decisions/records/auditing-records.md)
 - [Guests' files stay on the hosts](decisions/records/files-stay-on-hosts.md)
 - [Replaying stretches of a trace side by side](decisions/records/hops-in-stretches.md)
@@ -216,11 +221,13 @@ This page is written by tools/index-journal.
 
 ## decisions/verdict
 
+- [A server's programs go by their commands](decisions/verdict/a-servers-children.md)
 - [A verdict follows changes, deaths and children](decisions/verdict/changes-deaths-and-children.md)
 - [A verdict rests on declared reporters](decisions/verdict/declared-reporters.md)
 - [Verdicts and their inputs](decisions/verdict/verdicts-and-their-inputs.md)
 - [Verdicts from evidence](decisions/verdict/verdicts-from-evidence.md)
 - [Verdicts, drawn events and shrinking](decisions/verdict/verdicts.md)
+- [What no judge can tell](decisions/verdict/what-no-judge-can-tell.md)
 - [Who is a witness](decisions/verdict/who-is-a-witness.md)
 
 ## decisions/vm
@@ -237,6 +244,7 @@ This page is written by tools/index-journal.
 - [A `cp -al` backup went on changing with its run](bugs/cluster/bug-a-backup-of-hard-links-went-on-changing.md)
 - [A caretaker outbid a `resume`](bugs/cluster/bug-a-caretaker-outbid-a-resume.md)
 - [A checkpoint that was still being written took the room that guests needed](bugs/cluster/bug-a-checkpoint-being-written-took-guests-room.md)
+- [A checkpoint beside growing files failed a run that fitted](bugs/cluster/bug-a-checkpoint-beside-growing-files.md)
 - [A checkpoint outlived its run](bugs/cluster/bug-a-checkpoint-outlived-its-run.md)
 - [A checkpoint took room that guests' files needed](bugs/cluster/bug-a-checkpoint-took-the-room-of-guests-files.md)
 - [A copied data folder kept its original's rack, and a swap of addresses traded names](bugs/cluster/bug-a-copied-disk-kept-its-rack-and-a-swap-traded-names.md)
@@ -245,6 +253,7 @@ This page is written by tools/index-journal.
 - [A damaged last copy lost the run](bugs/cluster/bug-a-damaged-last-copy-lost-the-run.md)
 - [A deposed coordinator ended its successor's run](bugs/cluster/bug-a-deposed-coordinator-ended-its-successors-run.md)
 - [A deputy's results filled its host's disk](bugs/cluster/bug-a-deputys-results-filled-its-disk.md)
+- [A detached run failed of a broken history](bugs/cluster/bug-a-detached-run-failed-of-a-broken-history.md)
 - [A detached run that did not fit had no `cause`](bugs/cluster/bug-a-detached-run-lost-its-cause.md)
 - [A detached run's only host forked it from a restored disk](bugs/cluster/bug-a-detached-runs-only-host-forked-it.md)
 - [A detached run that saves a state never ended](bugs/cluster/bug-a-detached-save-never-ended.md)
@@ -288,6 +297,7 @@ This page is written by tools/index-journal.
 - [A host that had moved kept its old rack, or could not come back](bugs/cluster/bug-a-moved-host-kept-its-old-rack.md)
 - [A host that had just moved was refused as its own twin](bugs/cluster/bug-a-moved-host-was-refused-as-its-own-twin.md)
 - [A run failed at a needed host's fifth fault](bugs/cluster/bug-a-needed-host-was-not-awaited.md)
+- [A new build overwrote an idle agent's worker](bugs/cluster/bug-a-new-build-overwrote-an-idle-agents-worker.md)
 - [A new run counted an archive that refused it](bugs/cluster/bug-a-new-run-counted-an-archive-that-refused-it.md)
 - [A new run refused its second archive](bugs/cluster/bug-a-new-run-refused-its-second-archive.md)
 - [A pasted space made one rack two](bugs/cluster/bug-a-pasted-space-made-one-rack-two.md)
@@ -295,6 +305,7 @@ This page is written by tools/index-journal.
 - [A pack that had grown counted as sound, or as lost](bugs/cluster/bug-a-piece-that-had-grown-counted-as-sound.md)
 - [A power cut forgot a drain](bugs/cluster/bug-a-power-cut-forgot-a-drain.md)
 - [A power cut made a results folder forget the added hosts](bugs/cluster/bug-a-power-cut-lost-the-added-hosts.md)
+- [A quota or a lack of inodes was a faulty disk](bugs/cluster/bug-a-quota-on-records-was-a-faulty-disk.md)
 - [A rack that was cut off stopped a run for minutes](bugs/cluster/bug-a-rack-that-is-cut-off-stops-a-run-for-minutes.md)
 - [A host at another's address got that one's rack](bugs/cluster/bug-a-rack-went-with-the-address.md)
 - [The cluster file of `attach` or `collect` changed the next `resume`](bugs/cluster/bug-a-readers-cluster-file-changed-the-next-resume.md)
@@ -319,10 +330,12 @@ This page is written by tools/index-journal.
 - [A second `discard` called the run going](bugs/cluster/bug-a-second-discard-called-the-run-going.md)
 - [After two replays in a row, a run could stand still for ever](bugs/cluster/bug-a-second-stand-in-held-back-its-clocks.md)
 - [A shared folder counted as two archives once its id was removed](bugs/cluster/bug-a-shared-folder-counted-twice-without-its-id.md)
+- [An agent that was short of threads aborted on SIGTERM, and did not say what it lacked](bugs/cluster/bug-a-short-agent-aborted-on-sigterm.md)
 - [Shutting a whole cluster down left its run on two votes](bugs/cluster/bug-a-shutdown-left-a-run-on-two-votes.md)
 - [`--run ID/` wrecked a live run](bugs/cluster/bug-a-slash-after-an-id-wrecked-the-run.md)
 - [A slow host at the start led to a plan that was ten times slower](bugs/cluster/bug-a-slow-host-at-the-start-split-sites.md)
 - [A slower host kept a busy site](bugs/cluster/bug-a-slower-host-kept-a-busy-site.md)
+- [A small first host failed a run that the second had room for](bugs/cluster/bug-a-small-first-host-failed-the-run.md)
 - [A snapshot of one of two hosts elected itself](bugs/cluster/bug-a-snapshot-of-one-of-two-hosts-elected-itself.md)
 - [A staggered restart ended a detached run](bugs/cluster/bug-a-staggered-restart-ended-a-detached-run.md)
 - [A disk that stalled in a join failed a `resume`](bugs/cluster/bug-a-stall-in-a-join-failed-resume.md)
@@ -344,6 +357,7 @@ This page is written by tools/index-journal.
 - [`hosts add` took a host that no other could call](bugs/cluster/bug-an-added-host-was-probed-one-way.md)
 - [An addition at a drained host's address forgot that host](bugs/cluster/bug-an-addition-forgot-a-drained-disk.md)
 - [An archive took the id of another history, and a copy of one was refused](bugs/cluster/bug-an-archive-took-the-id-of-another-history.md)
+- [Nothing copied an ended run's logs again after an upgrade](bugs/cluster/bug-an-ended-runs-logs-were-never-copied-again.md)
 - [Ctrl-C waited for a whole replay](bugs/cluster/bug-an-interrupt-waited-for-a-replay.md)
 - [An unfinished run of an older build made every SIGTERM fail](bugs/cluster/bug-an-older-builds-run-made-sigterm-fail.md)
 - [`resume` called an added host that its cluster file left out](bugs/cluster/bug-an-omitted-host-was-still-called.md)
@@ -359,6 +373,7 @@ This page is written by tools/index-journal.
 - [`recvmmsg`'s timeout hid a well-known hang](bugs/cluster/bug-batch-timeout-ended-a-wait.md)
 - [After a rack had been away, both copies fell back into the other](bugs/cluster/bug-both-copies-fell-back-into-one-rack.md)
 - [Both copies stayed on one machine after another machine's host was back](bugs/cluster/bug-both-copies-on-one-machine.md)
+- [On Btrfs a run filled its own disk, and lost the host](bugs/cluster/bug-btrfs-let-a-run-fill-its-own-disk.md)
 - [Cheap checkpoints blinded the balancer](bugs/cluster/bug-cheap-checkpoints-blinded-the-balancer.md)
 - [A checkpoint took the room that guests' files needed](bugs/cluster/bug-checkpoint-takes-the-room-of-files.md)
 - [`collect` called a detached run that had failed "interrupted"](bugs/cluster/bug-collect-called-a-failed-run-interrupted.md)
@@ -367,6 +382,7 @@ This page is written by tools/index-journal.
 - [`collect` counted copies that had rotted](bugs/cluster/bug-collect-counted-rotten-copies.md)
 - [`collect` called records gone that lay on hosts with another key](bugs/cluster/bug-collect-did-not-name-refusing-hosts.md)
 - [A `collect` that failed midway left a guest with part of its files](bugs/cluster/bug-collect-leaves-half-the-files.md)
+- [`collect --cluster` missed a host that another folder's `resume` had brought](bugs/cluster/bug-collect-missed-a-host-that-a-resume-brought.md)
 - [`collect` found no run while a `resume` began](bugs/cluster/bug-collect-missed-a-setup-that-was-replaced.md)
 - [`collect` called records lost that had moved](bugs/cluster/bug-collect-missed-copies-that-moved.md)
 - [`collect` of a live run reported a lost ledger](bugs/cluster/bug-collect-of-a-live-run-reported-a-loss.md)
@@ -381,13 +397,16 @@ This page is written by tools/index-journal.
 - [One recovery left both copies of a pack on neighbours](bugs/cluster/bug-copies-on-neighbours.md)
 - [A core file made the host supply all of a program's shared memory](bugs/cluster/bug-core-file-fills-host.md)
 - [A host that was cut off from one peer lost its vote](bugs/cluster/bug-cut-off-host-loses-its-vote.md)
+- [Files that guests did not leave kept the others from their copies](bugs/cluster/bug-dead-files-kept-final-files-from-their-copies.md)
 - [Deputies that killed their agents were tried for ever](bugs/cluster/bug-deputies-that-killed-their-agents-were-tried-for-ever.md)
 - [`resume --detach` failed in the archive of an ended run](bugs/cluster/bug-detach-failed-in-the-archive-of-an-ended-run.md)
 - [`resume --detach` left before the hosts had their logs back](bugs/cluster/bug-detach-left-before-the-refill.md)
 - [Detaching lost the run's id in silence](bugs/cluster/bug-detach-lost-the-id-in-silence.md)
 - [`--detach` succeeded though the hosts could not call each other](bugs/cluster/bug-detach-succeeded-though-the-hosts-could-not-meet.md)
+- [`discard` left three kinds of data on the hosts](bugs/cluster/bug-discard-left-runs-behind.md)
 - [`discard` never gave up an added member](bugs/cluster/bug-discard-never-gave-up-an-added-member.md)
 - [`discard` waited for a host that was gone for good](bugs/cluster/bug-discard-waited-for-a-host-that-was-gone-for-good.md)
+- [`--disk` missed a coordinator's folder and sent files](bugs/cluster/bug-disk-limit-missed-the-coordinator-and-sent-files.md)
 - [A host that was told twice to hold wrote its checkpoint twice](bugs/cluster/bug-doubled-hold-rewrote-a-checkpoint.md)
 - [Code that could not be rewritten got the host's answers](bugs/cluster/bug-doubtful-code-saw-the-host.md)
 - [An endless walk over scattered pages is called stuck late](bugs/cluster/bug-endless-scattered-walk-is-called-stuck-late.md)
@@ -429,6 +448,7 @@ This page is written by tools/index-journal.
 - [A modelled host said that it had finished pruning when it had not](bugs/cluster/bug-model-answered-before-it-had-pruned.md)
 - [A detached run stood still, though a command had found its moved hosts](bugs/cluster/bug-moved-hosts-were-not-told-of-each-other.md)
 - [Upgraded agents left a detached run that no build could resume](bugs/cluster/bug-new-agents-rewrote-an-old-builds-votes.md)
+- [After `free`, no folder served a new run](bugs/cluster/bug-no-folder-served-a-new-run-after-free.md)
 - [Nothing renewed the parity of an ended run's logs](bugs/cluster/bug-nothing-renewed-an-ended-runs-parity.md)
 - [Nothing reread an ended run's files](bugs/cluster/bug-nothing-reread-an-ended-runs-files.md)
 - [One host whose workers kept dying used up the run's tries](bugs/cluster/bug-one-bad-host-used-up-the-tries.md)
@@ -436,6 +456,7 @@ This page is written by tools/index-journal.
 - [`attach` called something saved that only one host could prove](bugs/cluster/bug-one-hosts-proof-counted-as-two.md)
 - [One lost final file kept the others uncopied](bugs/cluster/bug-one-lost-final-file-kept-the-others-uncopied.md)
 - [One lost host filled the survivors' disks in turn, and the run failed for good](bugs/cluster/bug-one-lost-host-fills-the-other-disks.md)
+- [One old disk left the newest ledger without a log](bugs/cluster/bug-one-old-disk-broke-the-newest-ledger.md)
 - [A host with another version of a program could end a recovery](bugs/cluster/bug-one-other-program-ended-a-recovery.md)
 - [Drains or losses left all copies in one rack, with no warning](bugs/cluster/bug-one-rack-was-left-without-a-warning.md)
 - [Ordinary names of racks were refused, and look-alike letters made two racks](bugs/cluster/bug-ordinary-names-of-racks-were-refused.md)
@@ -447,6 +468,7 @@ This page is written by tools/index-journal.
 - [`no majority` hid why the hosts could not join](bugs/cluster/bug-reason-hid-why-hosts-were-refused.md)
 - [A recovery named hosts twice, and members as lost](bugs/cluster/bug-recovery-named-members-as-lost.md)
 - [A repair that had no room to mend a log hung the run](bugs/cluster/bug-repair-without-room-to-mend-hung.md)
+- [Repeated records took their room again](bugs/cluster/bug-repeated-records-took-their-room-again.md)
 - [A replaced host took its successor's number](bugs/cluster/bug-replaced-host-took-its-successors-seat.md)
 - [`hosts` and SIGTERM never ended while a detached run waited for a file](bugs/cluster/bug-requests-waited-for-deputies-that-waited.md)
 - [`resume` began a run again on hosts that had never voted in it](bugs/cluster/bug-resume-began-a-run-again-without-a-majority.md)
@@ -481,16 +503,19 @@ This page is written by tools/index-journal.
 - [Summaries said what no longer held](bugs/cluster/bug-summaries-said-what-no-longer-held.md)
 - [The storm's audit blamed `attach` for output that a power loss had taken](bugs/cluster/bug-the-audit-blamed-attach-for-a-power-loss.md)
 - [The storm's audit knew a rotten file by only one of its names](bugs/cluster/bug-the-audit-knew-a-rotten-file-by-one-name.md)
+- [The mender gave up too soon, and kept spare copies](bugs/cluster/bug-the-mender-gave-up-too-soon.md)
 - [The seeded schedules misjudged three things](bugs/cluster/bug-the-storm-misjudged-three-things.md)
 - [With `copies: 3`, three voters saved on two disks after a cut](bugs/cluster/bug-three-voters-saved-on-two.md)
 - [Tight disks cost more speed and checkpoints than they needed](bugs/cluster/bug-tight-disks-cost-speed-and-checkpoints.md)
 - [The summary claimed two copies too soon](bugs/cluster/bug-two-copies-were-claimed-too-soon.md)
 - [Two damaged copies were not pieced together](bugs/cluster/bug-two-damaged-copies-were-not-pieced-together.md)
 - [Two `resume` commands both failed](bugs/cluster/bug-two-resumes-both-failed.md)
+- [Two sound hosts of three waited for the third](bugs/cluster/bug-two-sound-hosts-of-three-waited-for-the-third.md)
 - [A host that could not run a guest was found only when its workers died](bugs/cluster/bug-unfit-hosts-failed-in-the-run.md)
 - [`--until` could lie before the state of `--from`](bugs/cluster/bug-until-before-the-state.md)
 - [A `resume` that reached no host made `verify` fail](bugs/cluster/bug-verify-fails-after-a-resume-without-hosts.md)
 - [A run or a command waited for minutes](bugs/cluster/bug-waits-without-end.md)
+- [Writers took room that another had counted on](bugs/cluster/bug-writers-of-files-did-not-reserve.md)
 - [The mender shared its partial files with others](bugs/cluster/the-mender-shared-its-partial-files-with-others.md)
 - [The storm's cluster file went stale](bugs/cluster/the-storms-cluster-file-went-stale.md)
 
@@ -510,6 +535,7 @@ This page is written by tools/index-journal.
 - [A skip let a worker pass its horizon](bugs/engine/bug-a-skip-raised-a-stale-booking.md)
 - [A skip stopped a run before its `--until`](bugs/engine/bug-a-skip-stopped-a-run-before-its-instant.md)
 - [A skip to the end was never told](bugs/engine/bug-a-skip-to-the-end-was-never-told.md)
+- [A stand-in and a survivor waited for each other](bugs/engine/bug-a-stand-in-and-a-survivor-waited-for-each-other.md)
 - [A stand-in forgot what it had sent](bugs/engine/bug-a-stand-in-forgot-what-it-had-sent.md)
 - [A stand-in's packet woke nobody](bugs/engine/bug-a-stand-ins-packet-woke-nobody.md)
 - [A run that starts on busy cores stays narrow](bugs/engine/bug-a-start-on-busy-cores-stays-narrow.md)
@@ -535,6 +561,7 @@ This page is written by tools/index-journal.
 - [A copy that was made in mid-run did not read](bugs/files/bug-a-copy-made-in-mid-run-did-not-read.md)
 - [A damaged file outlived its image](bugs/files/bug-a-damaged-file-outlived-its-image.md)
 - [A deep mount killed a VM's worker](bugs/files/bug-a-deep-mount-killed-a-vms-worker.md)
+- [A process guest's disk never ran out of inodes](bugs/files/bug-a-disk-never-ran-out-of-inodes.md)
 - [A direct write that failed had met no fault](bugs/files/bug-a-failed-direct-write-met-no-fault.md)
 - [A failed disk took the page cache from the sound ones](bugs/files/bug-a-failed-disk-took-the-whole-cache.md)
 - [A failed sync at a run's end was forgotten](bugs/files/bug-a-failed-sync-at-the-end-was-forgotten.md)
@@ -593,8 +620,10 @@ This page is written by tools/index-journal.
 - [`discard` called the only copy a spare](bugs/files/bug-discard-called-the-only-copy-a-spare.md)
 - [A disk that failed as the first workers started refused the run](bugs/files/bug-disk-fault-at-the-start-refused-the-run.md)
 - [A change of `clock.drift` bent the waits for the disk and the uplink](bugs/files/bug-drift-bent-the-disk.md)
+- [Each worker saved the same final file again](bugs/files/bug-each-worker-saved-the-same-final-file.md)
 - [Early write-back flooded the disk, and waiting for it returned at once](bugs/files/bug-early-write-back-flooded-the-disk.md)
 - [Hosts whose disks were all equally slow were left out in turn](bugs/files/bug-equally-slow-disks-were-left-out-in-turn.md)
+- [Other errors came before `EROFS`](bugs/files/bug-errors-came-before-erofs.md)
 - [An exit dropped an asynchronous sync](bugs/files/bug-exit-dropped-an-asynchronous-sync.md)
 - [A failed write took an earlier one along, or was saved after all](bugs/files/bug-failed-page-took-its-earlier-write-along.md)
 - [A write that the disk had failed was in the file](bugs/files/bug-failed-writes-landed.md)
@@ -609,6 +638,7 @@ This page is written by tools/index-journal.
 - [Further disks gave wrong times](bugs/files/bug-further-disks-gave-wrong-times.md)
 - [A half-cached read gave only an error](bugs/files/bug-half-cached-read-gave-only-an-error.md)
 - [A folder that was handed on lost files, or kept stale ones](bugs/files/bug-handed-on-folder-lost-covered-files.md)
+- [Hard links took quadratic time](bugs/files/bug-hard-links-took-quadratic-time.md)
 - [A write that was held up landed in the folder that had replaced its own](bugs/files/bug-held-up-write-reached-the-next-folder.md)
 - [A huge sparse file of the scenario killed workers](bugs/files/bug-huge-sparse-file-killed-workers.md)
 - [A disk that hung on a sent file held up a run's start for a minute](bugs/files/bug-hung-join-held-up-the-start.md)
@@ -650,6 +680,7 @@ This page is written by tools/index-journal.
 - [The results' own files were not synced, and a `collect` that was cut short barred the next](bugs/files/bug-results-not-synced.md)
 - [`resume` trusted what a failed sync had left](bugs/files/bug-resume-trusted-a-failed-sync.md)
 - [Rewritten code missed later writes to its file](bugs/files/bug-rewritten-code-missed-later-writes.md)
+- [Rewritten files took seven times their size](bugs/files/bug-rewritten-files-took-seven-times-their-size.md)
 - [After a rollback of the disks, a summary showed more than it called saved](bugs/files/bug-rolled-back-disks-lowered-the-saved-point.md)
 - [A running program's file could be opened for writing](bugs/files/bug-running-program-could-be-written.md)
 - [One scan evicted the pages that were in use](bugs/files/bug-scan-evicted-the-hot-pages.md)
@@ -703,6 +734,7 @@ This page is written by tools/index-journal.
 - [A call on a cold mapping stayed slow after the disk had recovered](bugs/kernel/bug-cold-mapping-outlasted-a-slow-disk.md)
 - [A `crash` with a `for` never brought back a daemon](bugs/kernel/bug-crashed-daemon-never-came-back.md)
 - [Opening a file into a ring's slot dropped its locks](bugs/kernel/bug-direct-open-dropped-locks.md)
+- [Ending many threads took quadratic time](bugs/kernel/bug-ending-many-threads-took-quadratic-time.md)
 - [Every waiter paid for one wake-up](bugs/kernel/bug-every-waiter-pays-for-a-wake-up.md)
 - [Exits after an event's signal were misread](bugs/kernel/bug-exits-after-signals-were-misread.md)
 - [A write that failed had moved its position, or emptied its pipe](bugs/kernel/bug-failed-writes-moved-positions.md)
@@ -829,8 +861,10 @@ This page is written by tools/index-journal.
 
 ## bugs/network
 
+- [A connection kept a narrow path's segment size for ever](bugs/network/bug-a-connection-kept-a-narrow-paths-size.md)
 - [A `when` on a link made a run on five hosts up to 300 times slower](bugs/network/bug-a-cued-link-took-the-lookahead.md)
 - [A link's line in the summary hid its fault](bugs/network/bug-a-links-line-hid-its-fault.md)
+- [A small window got too many acknowledgements](bugs/network/bug-a-small-window-got-too-many-acknowledgements.md)
 - [Background traffic on a link that an event had changed differed after a restore](bugs/network/bug-background-after-a-restore.md)
 - [Background traffic queued again after a faster link, and outran its links](bugs/network/bug-background-queued-again-after-a-fast-link.md)
 - [Background traffic queued again after joined or parallel links, and after an event](bugs/network/bug-background-queued-again-after-joins-and-events.md)
@@ -1017,13 +1051,17 @@ This page is written by tools/index-journal.
 - [A checker changed in a hidden folder](bugs/study/bug-a-checker-changed-in-a-hidden-folder.md)
 - [A moved study called another study's hosts](bugs/study/bug-a-moved-study-called-anothers-hosts.md)
 - [A received folder put its state anywhere](bugs/study/bug-a-received-folder-put-its-state-anywhere.md)
+- [A checker that was mended by removing a file counted as unchanged](bugs/study/bug-a-removed-file-was-no-change.md)
 - [A study kept runs whose sync had failed, and removed sound ones](bugs/study/bug-a-study-kept-runs-whose-sync-failed.md)
 - [A study of a Compose file mixed two builds of an image](bugs/study/bug-a-study-mixed-two-builds-of-an-image.md)
+- [A study needed the folder that it was begun in](bugs/study/bug-a-study-needed-its-first-folder.md)
 - [A study passed with a rebuilt image](bugs/study/bug-a-study-passed-with-a-rebuilt-image.md)
 - [A study that was moved with its scenario was refused](bugs/study/bug-a-study-that-moved-with-its-scenario-was-refused.md)
+- [A study took a crafted twin for its input](bugs/study/bug-a-study-took-a-twin-for-its-input.md)
 - [A study's logs showed guests' output to every user](bugs/study/bug-a-studys-logs-were-public.md)
 - [A study's replaced runs kept their agents from exiting with 0](bugs/study/bug-a-studys-replaced-runs-held-their-hosts.md)
 - [A study's run was called completed before it was synced](bugs/study/bug-a-studys-run-completed-before-its-sync.md)
+- [A warm-up stayed for good on a host that was away](bugs/study/bug-a-warm-up-stayed-on-an-absent-host.md)
 - [A warm-up stayed on the hosts for good](bugs/study/bug-a-warm-up-stayed-on-the-hosts.md)
 - [Added runs dropped the columns of earlier ones](bugs/study/bug-added-runs-dropped-columns.md)
 - [Added runs spoke for the whole study](bugs/study/bug-added-runs-spoke-for-a-study.md)
@@ -1045,6 +1083,7 @@ This page is written by tools/index-journal.
 - [`${PWD}` tied a study to one folder](bugs/study/bug-pwd-tied-a-study-to-one-folder.md)
 - [A refused command changed a study](bugs/study/bug-refused-command-changed-a-study.md)
 - [A refused study left an empty folder](bugs/study/bug-refused-study-left-a-folder.md)
+- [A study's `resume` left a completed run with one copy](bugs/study/bug-resume-left-a-completed-runs-copies-missing.md)
 - [A finished study passed with another value of a variable](bugs/study/bug-resume-passed-with-another-variable.md)
 - [A second judging ran all checkers at once](bugs/study/bug-second-judging-ran-all-checkers-at-once.md)
 - [A Shadow study that named its own folder stopped](bugs/study/bug-shadow-study-sends-its-own-folder.md)
@@ -1090,15 +1129,21 @@ This page is written by tools/index-journal.
 - [A check passed on a history with gaps](bugs/verdict/bug-a-check-passed-on-a-history-with-gaps.md)
 - [A child's own signal was taken for its script's](bugs/verdict/bug-a-childs-own-signal-was-taken-for-its-scripts.md)
 - [A client that was paused until its `stop` passed](bugs/verdict/bug-a-client-paused-until-its-stop-passed.md)
+- [A `done` line was still in a pipe](bugs/verdict/bug-a-done-line-was-still-in-a-pipe.md)
+- [A history lay among programs](bugs/verdict/bug-a-history-lay-among-programs.md)
 - [A key deep in an archive was sent to the guests](bugs/verdict/bug-a-key-deep-in-a-sent-archive-passed.md)
 - [A later kill undid a failure](bugs/verdict/bug-a-kill-undid-a-failure.md)
 - [A reporter's child died unseen](bugs/verdict/bug-a-reporters-child-died-unseen.md)
 - [A server that never came up counted as heard](bugs/verdict/bug-a-server-that-never-came-up-counted.md)
 - [A server's failures were misjudged](bugs/verdict/bug-a-servers-failures-were-misjudged.md)
 - [A slow disk changed how an exit was judged](bugs/verdict/bug-a-slow-disk-changed-how-an-exit-was-judged.md)
+- [A start started nothing](bugs/verdict/bug-a-start-started-nothing.md)
 - [A VM's torn disk took a history unseen](bugs/verdict/bug-a-torn-write-cache-took-a-history.md)
 - [A VM's second boot failed the run](bugs/verdict/bug-a-vms-second-boot-failed-the-run.md)
+- [A wrapper outlived its server](bugs/verdict/bug-a-wrapper-outlived-its-server.md)
+- [A wrapper passed on its script's signal](bugs/verdict/bug-a-wrapper-passed-on-its-scripts-signal.md)
 - [An empty match hid a line's later numbers](bugs/verdict/bug-an-empty-match-hid-later-numbers.md)
+- [An SDK lost its variable](bugs/verdict/bug-an-sdk-lost-its-variable.md)
 - [What a kernel answered by itself left before the work on it had passed](bugs/verdict/bug-answers-left-before-their-work.md)
 - [An assertion was dated by a later report](bugs/verdict/bug-assertion-had-a-later-time.md)
 - [A check passed although it had not heard from a client](bugs/verdict/bug-check-overlooked-a-client.md)
@@ -1108,6 +1153,7 @@ This page is written by tools/index-journal.
 - [`collect` changed a metric that an earlier release had saved](bugs/verdict/bug-collect-changed-an-earlier-releases-metric.md)
 - [A count hid a second match in a line](bugs/verdict/bug-count-hid-a-second-match.md)
 - [The C++ SDK's assertions were never heard](bugs/verdict/bug-cpp-sdk-was-never-heard.md)
+- [Damage came back unwatched](bugs/verdict/bug-damage-came-back-unwatched.md)
 - [A `done` line on standard error spoke for standard output](bugs/verdict/bug-done-on-stderr-spoke-for-stdout.md)
 - [An earlier boot spoke for one that was killed](bugs/verdict/bug-earlier-boot-spoke-for-a-later-one.md)
 - [A changed verdict in the summary was believed](bugs/verdict/bug-edited-verdict-was-believed.md)
@@ -1140,10 +1186,12 @@ This page is written by tools/index-journal.
 - [A saved state refused a new check of assertions](bugs/verdict/bug-state-refused-an-assertion-check.md)
 - [A stuck client with a `stop` was overlooked, and a helper was not](bugs/verdict/bug-stopped-client-was-overlooked.md)
 - [The first `done` line ended a report](bugs/verdict/bug-the-first-done-line-ended-the-report.md)
+- [The same image undid damage](bugs/verdict/bug-the-same-image-undid-damage.md)
 - [Three ends of a reporter's child passed](bugs/verdict/bug-three-ends-of-children-passed.md)
 - [A paused VM's client felt a signal that it ignored](bugs/verdict/bug-two-ignored-signals-counted-as-one-felt.md)
 - [Damage that nobody read counted as applied](bugs/verdict/bug-unread-damage-counted-as-applied.md)
 - [Verdicts that looked better than the run](bugs/verdict/bug-verdicts-looked-better-than-the-run.md)
+- [`verify` overlooked lost events](bugs/verdict/bug-verify-overlooked-lost-events.md)
 
 ## bugs/vm
 

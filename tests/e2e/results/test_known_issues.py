@@ -6,27 +6,12 @@ import subprocess
 import sys
 
 from support.harness import ROOT
-from support.open_cases import CASES_OF
 
 TESTS_OF = {
-    **{issue: ["the_case_is_right"] for issue in CASES_OF},
     "Randomness": ["rdrand_follows_the_seed_in_a_measured_guest"],
-    "A start that starts nothing": ["a_kill_that_ends_inside_a_crash_starts_nothing"],
-    "Repeated records": ["records_that_are_repeated_take_no_further_room"],
     "Buffers behind a `done` line": ["a_done_line_does_not_hide_a_complaint_in_another_buffer"],
-    "Two voters": ["two_sound_hosts_of_three_go_on_without_the_third"],
     "Data in the stack pointer": ["an_address_of_the_hosts_does_not_fault_until_it_is_reached_for"],
-    "Logs of an ended run": ["the_logs_of_an_ended_run_are_copied_again_after_an_upgrade"],
-    "Earlier ids": ["the_run_that_a_new_one_went_on_from_goes_with_it"],
-    "A study's missing copies": ["resume_makes_the_missing_copies_of_a_completed_run"],
-    "A checker that is mended by removing a file": ["a_checker_may_be_mended_by_removing_a_file"],
-    "A study's first folder": ["a_finished_study_needs_no_folder_that_it_was_only_begun_in"],
     "Late flips in a VM": ["bits_flip_on_time_behind_a_slow_request"],
-    "Damage that comes back": ["damage_that_a_kill_brings_back_is_read"],
-    "A server's wrapper": ["a_server_is_down_if_its_wrapper_outlives_it"],
-    "A killed helper's wrapper": ["a_script_may_kill_a_helper_that_runs_under_timeout"],
-    "A child that outlives a signal": ["a_child_may_finish_its_report_after_an_execs_signal"],
-    "Damage under the same image": ["damage_outlasts_the_same_image_before_another"],
     "Lost updates": ["threads_on_two_cores_lose_unlocked_updates"],
     "Disks' models": ["a_short_seek_is_quicker_than_a_long_one"],
     "Background traffic": ["dense_small_packets_are_as_slow_beside_background_traffic"],
@@ -34,6 +19,9 @@ TESTS_OF = {
     "Saved states": ["a_saved_state_serves_a_scenario_that_adds_a_pick"],
     "Warm-ups": ["runs_that_differ_in_a_cued_change_of_a_link_share_a_warm_up"],
     "Services' names": ["services_that_a_cue_brings_back_resolve_each_other_at_once"],
+    "A wrapped server that never listens": ["a_wrapped_server_that_exits_before_it_listens_is_down"],
+    "An emptied host after an upgrade": ["an_emptied_host_gets_its_copies_again_after_an_upgrade"],
+    "Two voters": ["resume_goes_on_with_the_host_that_its_command_had_given_up"],
     "Hard links": ["the_hosts_hard_links_are_one_file"],
     "An uncovered append": ["it_uncovers_an_append_that_reached_the_disk_without_its_size"],
     "Wild pointers": ["a_wild_store_to_the_workers_data_faults"],
