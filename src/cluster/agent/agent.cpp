@@ -212,11 +212,14 @@ void Agent::hand_over(std::unique_ptr<Channel> channel, Greeting greeting) {
     });
   } else {
     const auto held = std::make_shared<decltype(channel)>(std::move(channel));
+    const bool is_inquiry = std::holds_alternative<Inquiry>(greeting.purpose);
     try {
-      std::thread([this, greeting, held] { serve_connection(std::move(*held), greeting); }).detach();
+      std::thread([this, greeting = std::move(greeting), held] {
+        serve_connection(std::move(*held), greeting);
+      }).detach();
     } catch (const std::system_error& error) {
       // Other calls have no answer for a refusal, and come only after an inquiry.
-      if (std::holds_alternative<Inquiry>(greeting.purpose)) {
+      if (is_inquiry) {
         (*held)->send(as_view(to_wire(Facts{.failure = cause_in(error)})));
       }
     }

@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include <deque>
-#include <ranges>
 #include <set>
 #include <thread>
 
@@ -162,7 +161,9 @@ TEST_F(Blocks, RewrittenAtRandomTakeTwiceTheirSizeInTwoCheckpoints) {
       file.write(at, number += 3);
       number % 256 == 0 ? file.settle() : void();
     };
-    std::ranges::for_each(std::views::iota(size_t{0}, file.blocks.size()), write);
+    for (size_t at = 0; at < file.blocks.size(); ++at) {
+      write(at);
+    }
     Saved last(file, folder_.path / "0");
     for (int round = 1; round <= (percent < 100 ? 6 : 2); ++round) {
       for (size_t changes = 0; changes < file.blocks.size() * percent / 100; ++changes) {
