@@ -6,9 +6,9 @@
 
 **Cause:** Btrfs shows a write only once it is on the disk, so the logs passed the reserve. A disk with no room left was taken to have been filled by something else.
 
-**Fix:** if the disk refuses what the account has allowed, and the run holds over 24 MiB there, that is a shortage. The host votes with the room that it has held for that.
-That alone still lost hosts, since a log could find the disk full of a checkpoint whose writer had yet to fail. So it is a shortage too if the end of the epoch would free that much.
+**Fix:** a full disk is a shortage if the end of the epoch would free over 24 MiB, or the run has that much and a quarter of the disk. The host votes with the room that it has held for that.
+The first try remembered whether the disk had refused a write that the account had allowed. It still lost the host in 5 runs of 30, since a vote or another writer could find the disk full first.
 
 **Test:** `test_a_disk_that_shows_late_that_the_run_has_filled_it_is_short_of_room`.
 
-**Cost:** another program that fills the disk in the middle of such a write costs one more recovery, and perhaps the checkpoint.
+**Cost:** if another program fills a disk that the run has much of, that takes more recoveries, and perhaps the checkpoint.

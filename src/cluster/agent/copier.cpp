@@ -196,6 +196,7 @@ void Copier::shed(const std::vector<Wanted>& files) {
     }
   }
   janitor_.drain();
+  store_.settle_removals();
 }
 
 void Copier::remove_scratch(std::filesystem::path folder) {

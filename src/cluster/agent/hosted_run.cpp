@@ -5,6 +5,7 @@
 #include <limits>
 #include <numeric>
 
+#include "base/disk_reserve.h"
 #include "base/disk_wait.h"
 #include "base/overloaded.h"
 #include "base/secrets.h"
@@ -331,6 +332,11 @@ void HostedRun::prepare(const Assignment& assignment, const Prepare& order) {
   }
   const bool is_same_session = work_ && work_->assignment.session == assignment.session;
   stop_work(is_same_session ? std::optional(assignment.epoch) : std::nullopt, is_same_session && order.keeps_workers);
+  // The next epoch would else be short at its first record, which counts as hopeless.
+  if (!has_room(RoomFor::kRecords, store_.folder(), 0)) {
+    janitor_.drain();
+    store_.settle_removals();
+  }
   Vote vote = vote_file_.vote();
   vote.promise(assignment.epoch);
   save(assignment, vote);

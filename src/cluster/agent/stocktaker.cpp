@@ -111,7 +111,6 @@ Stock Stocktaker::take_stock() {
 }
 
 void Stocktaker::tell(const Assignment& listener, bool has_refused_files) {
-  has_refused_files ? store_.note_refusal() : void();
   try {
     Stock stock = take_stock();
     stock.has_refused_files = has_refused_files;

@@ -13,7 +13,7 @@ namespace simclock::cluster {
 // Measures what room a host has, and how much of it each guest of one epoch takes. Any thread may call it.
 class Stocktaker {
  public:
-  Stocktaker(Assignment assignment, FileStore& store) : assignment_(std::move(assignment)), store_(store) {}
+  Stocktaker(Assignment assignment, const FileStore& store) : assignment_(std::move(assignment)), store_(store) {}
 
   // `scratch` is the folder of the share's guests.
   void note_guests(const engine::Plan& plan, Share share, const std::filesystem::path& scratch);
@@ -52,7 +52,7 @@ class Stocktaker {
   Stock take_stock();
 
   Assignment assignment_;
-  FileStore& store_;
+  const FileStore& store_;
   std::mutex mutex_;
   Seen seen_;
   std::map<Share, uint64_t> memory_by_share_;

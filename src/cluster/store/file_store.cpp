@@ -91,10 +91,20 @@ Inventory FileStore::final_files() const {
 }
 
 // Btrfs shows what has been written only once it is on the disk, so a run can pass the reserve there.
-void FileStore::note_refusal() { has_overshot_ = has_overshot_ || bytes_held_in(folder_) > kDiskReserve; }
-
 bool FileStore::is_filled_by_others() const {
-  return passing_bytes() <= kDiskReserve && !has_overshot_ && disk_space(folder_).free_bytes < kLeastDiskToVote;
+  constexpr uint64_t kSmallPart = 4;
+  const uint64_t passing = passing_bytes();  // First, since what has filled the disk may be on its way out.
+  const DiskSpace disk = disk_space(folder_);
+  return disk.free_bytes < kLeastDiskToVote && passing <= kDiskReserve &&
+         bytes_held_in(folder_) <= std::max(kDiskReserve, disk.size_bytes / kSmallPart);
+}
+
+// Btrfs and XFS free room in the background. A failure only leaves it so.
+void FileStore::settle_removals() const {
+  if (disk_space(folder_).free_bytes < kDiskReserve) {
+    const FileDescriptor folder(open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    syncfs(folder.get());
+  }
 }
 
 uint64_t FileStore::passing_bytes() const {
@@ -320,7 +330,6 @@ void FileStore::detach(const std::string& name) const {
 }
 
 void FileStore::begin_epoch(Epoch epoch) {
-  has_overshot_ = has_overshot_ && disk_space(folder_).free_bytes < kDiskReserve;
   const std::scoped_lock lock(mutex_);
   // The log that a rehearsal of this epoch began goes on as it is. A host that returns to the epoch has fallen behind.
   const std::string prefix = fs::path(kLogsFolder) / epoch.name();

@@ -43,10 +43,10 @@ class FileStore {
   [[nodiscard]] Inventory inventory() const;
   [[nodiscard]] Inventory final_files() const;
 
-  // The disk has refused a write that the account had allowed.
-  void note_refusal();
-  // It has too little room for a vote, that is not the run's doing, and the end of the epoch would free little.
+  // The disk has no room for a vote, the run has little of it, and the end of the epoch would free little.
   [[nodiscard]] bool is_filled_by_others() const;
+  // If the disk is nearly full, waits until it shows the room of what has been removed.
+  void settle_removals() const;
   // As in a Stock.
   [[nodiscard]] uint64_t passing_bytes() const;
 
@@ -128,7 +128,6 @@ class FileStore {
   std::map<std::string, Checked> checked_;
   std::set<std::string> copies_;
   std::string growing_;  // How the names of this epoch's logs begin.
-  std::atomic<bool> has_overshot_ = false;
   std::atomic<uint64_t> being_freed_ = 0;
   std::atomic<bool> guards_pieces_ = false;
 };

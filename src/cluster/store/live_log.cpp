@@ -91,7 +91,6 @@ uint64_t LiveLog::note(const Ledger& ledger) {
     } catch (const std::system_error& error) {
       // The vote still counts, and the next append reports the shortage.
       refusal_ = is_lack_of_room(error) ? std::current_exception() : throw;
-      store_.note_refusal();
       return noted_until_;
     }
     noted_ = ledger.standing();

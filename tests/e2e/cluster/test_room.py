@@ -213,20 +213,24 @@ def test_a_checkpoint_gives_way_to_files(simclock, make_rig, hoarders):
 SHOWS_MORE_ROOM = """
 #include <dlfcn.h>
 #include <sys/statvfs.h>
+static _Atomic int seems_full;
+int syncfs(int folder) { return seems_full = 0; }
 int statvfs(const char* path, struct statvfs* disk) {
   const int result = ((int (*)(const char*, struct statvfs*))dlsym(RTLD_NEXT, "statvfs"))(path, disk);
   disk->f_blocks += 1 << 20;
-  disk->f_bavail += disk->f_bavail > 0 || !SHOWS_WHEN_FULL ? 1 << 20 : 0;
+  seems_full |= IS_LATE && result == 0 && disk->f_bavail == 0;
+  disk->f_bavail = seems_full ? 0 : disk->f_bavail + (1 << 20);
   return result;
 }
 """
 
 
-def with_quota(rig, size, shows_when_full=False):
-    """As under a quota, host0's disk refuses more than that while it shows gigabytes of room."""
-    library = rig.tool.folder / compile_c(
-        rig.tool, SHOWS_MORE_ROOM, "-shared", "-fPIC", f"-DSHOWS_WHEN_FULL={shows_when_full:d}"
-    )
+def with_quota(rig, size, is_late=False):
+    """As under a quota, host0's disk refuses more than that while it shows gigabytes of room.
+
+    If it `is_late`, as Btrfs is, it then shows no room until it is synced.
+    """
+    library = rig.tool.folder / compile_c(rig.tool, SHOWS_MORE_ROOM, "-shared", "-fPIC", f"-DIS_LATE={is_late:d}")
     rig.kill_agent(0)
     rig.resize_disk(0, size)
     rig.start_agent(0, ["env", f"LD_PRELOAD={library}"])
@@ -271,9 +275,17 @@ def test_a_checkpoint_gives_way_to_records_under_a_quota(simclock, make_rig, hoa
 
 def test_a_disk_that_shows_late_that_the_run_has_filled_it_is_short_of_room(make_rig):
     scenario = {"duration": "99s", "guests": {"g": {"run": TALKER.format(60), "cpu": "free"}}}
-    rig = with_quota(make_rig(1), "40m", shows_when_full=True)
+    rig = with_quota(make_rig(1), "40m", is_late=True)
     run = rig.start(scenario, checkpoint_every="1h", host_timeout="1h").wait(status=1, timeout=100)
     assert "does not fit" in run.summary["reason"] and states(run) == ["member"]
+
+
+def test_a_checkpoint_gives_way_to_records_on_a_disk_that_frees_room_late(simclock, make_rig, hoarders):
+    scenario = hoarders(1, memory=60)
+    scenario["guests"]["talker"] = {"at": "r0", "run": TALKER.format(40), "cpu": "free"}
+    with checkpointed(simclock, with_quota(make_rig(1), "90m", is_late=True), scenario) as run:
+        pass
+    assert run.wait().digest == simclock.run(scenario).digest
 
 
 def test_a_lack_of_inodes_is_a_lack_of_room(make_rig, hoarders):
