@@ -11,7 +11,7 @@ namespace simclock::cluster {
 // that cannot vote can take no part in making room. The file has no name, so it goes with the agent.
 class VoteRoom {
  public:
-  // If `save` fails for a lack of room, it is called again with the room that was held, and after `await_removals`.
+  // If `save` fails for a lack of room, it is called again after `await_removals`, with the room that was held.
   void use_for(const FileStore& store, const std::function<void()>& save, const std::function<void()>& await_removals);
   void give_up() { file_ = {}; }
 

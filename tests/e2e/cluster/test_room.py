@@ -217,9 +217,9 @@ static _Atomic int seems_full;
 int syncfs(int folder) { return seems_full = 0; }
 int statvfs(const char* path, struct statvfs* disk) {
   const int result = ((int (*)(const char*, struct statvfs*))dlsym(RTLD_NEXT, "statvfs"))(path, disk);
-  disk->f_blocks += 1 << 20;
+  disk->f_blocks += IS_LATE ? 0 : 1 << 20;
   seems_full |= IS_LATE && result == 0 && disk->f_bavail == 0;
-  disk->f_bavail = seems_full ? 0 : disk->f_bavail + (1 << 20);
+  disk->f_bavail = seems_full ? 0 : IS_LATE ? disk->f_blocks : disk->f_bavail + (1 << 20);
   return result;
 }
 """
@@ -228,7 +228,7 @@ int statvfs(const char* path, struct statvfs* disk) {
 def with_quota(rig, size, is_late=False):
     """As under a quota, host0's disk refuses more than that while it shows gigabytes of room.
 
-    If it `is_late`, as Btrfs is, it then shows no room until it is synced.
+    If it `is_late`, as Btrfs is, it shows as empty until it is full, and then as full until it is synced.
     """
     library = rig.tool.folder / compile_c(rig.tool, SHOWS_MORE_ROOM, "-shared", "-fPIC", f"-DIS_LATE={is_late:d}")
     rig.kill_agent(0)
