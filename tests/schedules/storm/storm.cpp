@@ -466,7 +466,11 @@ bool Storm::conclude() {
   if (is_lost_ && !has_failed()) {
     go_on_as_new_run();
   }
-  return !is_lost_;
+  const bool has_completed = !is_lost_;
+  if (has_completed && !audit_.may_fork && random_.chance(archive_.empty() ? 0.4 : 1)) {
+    outlive_the_run();
+  }
+  return has_completed;
 }
 
 }  // namespace simclock::schedules

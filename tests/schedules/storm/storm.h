@@ -24,7 +24,7 @@ class Storm {
     kDrained,
     kRetired,  // Its agent has exited with 0, and is not started again.
   };
-  enum class Verb : uint8_t { kCoordinate, kDetach, kAttach, kStop, kCollect, kAdd, kDrain, kRefused, kFree };
+  enum class Verb : uint8_t { kCoordinate, kDetach, kAttach, kStop, kCollect, kAdd, kDrain, kRefused, kFree, kDiscard };
   struct Errand {
     Verb verb;
     Command& command;
@@ -114,6 +114,17 @@ class Storm {
   // Null until there is an archive.
   Machine* desk_with_archive();
 
+  // storm_aftermath.cpp
+  void outlive_the_run();
+  bool make_copies_again();
+  void lose_copies();
+  void damage_archive();
+  void lose_majority();
+  void discard();
+  // The fewest that any log or final file has.
+  [[nodiscard]] size_t count_copies_of_results(const Hosts& among) const;
+  [[nodiscard]] Hosts voters_among(Hosts hosts) const;
+
   // storm_commands.cpp
   void write_cluster_file();
   [[nodiscard]] std::string cluster_file_for(const Hosts& hosts) const;
@@ -122,6 +133,8 @@ class Storm {
   Machine* pick_desk();
   Command& coordinate(bool detaches, Machine* desk, const Schedule::Body& body);
   Command& resume_at(Machine* desk);
+  // It attaches if the run is left to its hosts, and returns the last command's summary.
+  const Summary& resume_to_the_end(Machine* desk);
   void resume();
   void resume_in_vain();
   void interrupt();

@@ -94,7 +94,7 @@ Command& Storm::give(Verb verb, Machine* desk, Schedule::Body body, std::functio
       });
   narrate([&] {
     constexpr std::array kNames{"coordinates", "detaches", "attaches",        "stops", "collects",
-                                "adds",        "drains",   "resumes in vain", "frees"};
+                                "adds",        "drains",   "resumes in vain", "frees", "discards"};
     return fmt::format("{} {} {}", command.machine.name, kNames.at(static_cast<size_t>(verb)),
                        host ? hosts_[*host]->name : "");
   });
@@ -136,6 +136,15 @@ Command& Storm::resume_at(Machine* desk) {
     };
     return resume_run(invocation, {.run = kRun, .adjust = note});
   });
+}
+
+const Summary& Storm::resume_to_the_end(Machine* desk) {
+  const Summary& summary = schedule_.finish(resume_at(desk));
+  if (!summary.detached) {
+    return summary;
+  }
+  attach();
+  return schedule_.finish(errands_.back().command);
 }
 
 void Storm::resume() {
