@@ -1,7 +1,9 @@
 // A run's age costs nothing: what a takeover and `attach` read, how many files the hosts keep, and who counts.
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
+#include "base/file_descriptor.h"
 #include "cluster/detached/detaching.h"
 #include "cluster/detached/freeing.h"
 #include "cluster/detached/warden.h"
@@ -550,6 +552,34 @@ TEST(Age, CollectCountsNoCopyOnASilentHostOfARunAtRest) {
     Command& with = schedule.collect(&run.machine);
     EXPECT_EQ(schedule.finish(with).copies, 2U);
     EXPECT_FALSE(with.has_said("could not be asked"));
+  });
+}
+
+TEST(Age, CollectCountsACopyOfARunAtRestOnlyOnceItIsSynced) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(2, 2);
+    last_long(schedule);
+    Command& run = schedule.run();
+    await_saving(schedule, 2);
+    if (seed % 2 == 0) {
+      schedule.guests.time_for_interval = 1ms;
+    } else {
+      ++run.interrupts;
+    }
+    ASSERT_EQ(schedule.finish(run).copies, 2U);
+    // As a `resume` leaves it that is killed while it makes the copy.
+    const StoredFile log = schedule.ledger().logs().front();
+    const std::string path = Audit::run_folder() + '/' + log.name;
+    const std::string bytes = schedule.hosts[1]->disk.find(path)->bytes;
+    schedule.remove(1, log.name);
+    schedule.finish(schedule.start_command(schedule.hosts[1], [&](const Invocation&) {
+      sync_path(std::filesystem::path(path).parent_path());
+      FileDescriptor::open(path, O_WRONLY | O_CREAT).write_all(as_view(bytes));
+      return Summary{.status = "done"};
+    }));
+    ASSERT_FALSE(Audit::holds(*schedule.hosts[1], log));
+    EXPECT_EQ(schedule.finish(schedule.collect()).copies, 2U);
+    EXPECT_TRUE(Audit::holds(*schedule.hosts[1], log));
   });
 }
 

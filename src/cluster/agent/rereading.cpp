@@ -57,9 +57,14 @@ SoundCopies check_copies(const CopyCheck& request, const std::filesystem::path& 
     try {
       const std::filesystem::path path = path_inside(folder, name);
       drop_from_cache(path);
-      if (is_sound(path)) {
-        sound.names.insert(name);
+      if (!is_sound(path)) {
+        return;
       }
+      if (request.syncs && stamp_of(path)) {
+        FileStore(folder).sync({name});
+        on_progress();
+      }
+      sound.names.insert(name);
     } catch (const std::system_error&) {
       // A copy that cannot be read is none to rely on.
     }

@@ -57,7 +57,8 @@ struct CopyCheck {
   // Nothing else rereads an ended run, so the agent then also renews the parity of these files and of the volumes.
   bool has_ended = false;
   std::vector<StoredFile> volumes;
-  SIMCLOCK_FIELDS(logs, sent, has_ended, volumes)
+  bool syncs = false;  // A coordinator that was cut short may have left a copy that is only in the page cache.
+  SIMCLOCK_FIELDS(logs, sent, has_ended, volumes, syncs)
 };
 
 struct SoundCopies {

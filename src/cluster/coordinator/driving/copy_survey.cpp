@@ -100,6 +100,7 @@ std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup
   CopyCheck request{ledger.with_final_files(ledger.logs_on_hosts()), sent_apart(setup.bundle),
                     ledger.outcome.has_value()};
   std::ranges::transform(ledger.shelf.volumes, std::back_inserter(request.volumes), &Volume::file);
+  request.syncs = !goes_on;
   std::map<HostId, SoundCopies> answers = ask(address_book, {hosts.begin(), hosts.end()}, request);
   Hosts unknown = members;
   std::erase_if(unknown, [&](HostId host) { return answers.contains(host); });
