@@ -46,6 +46,9 @@ bool Storm::make_copies_again() {
     has_failed() ? void() : go_on_as_new_run();
     return false;
   }
+  // An `attach` in a folder that is complete does not wait for the hosts.
+  EXPECT_TRUE(schedule_.run_until([this] { return !chronicle_.ledger_on_disks().custody.is_with_hosts(); }, 3min))
+      << "the hosts keep a run that has ended";
   const size_t due = std::min<size_t>(chronicle_.members().size(), schedule_.ledger().wanted_copies);
   EXPECT_GE(count_copies_of_results(chronicle_.voters()), due) << "`resume` has not made the missing copies";
   // A host that has left since the end still counts in a majority.
