@@ -131,6 +131,10 @@ Command& Storm::coordinate(bool detaches, Machine* desk, const Schedule::Body& b
 
 Command& Storm::resume_at(Machine* desk) {
   return coordinate(random_.chance(0.5), desk, [this](const Invocation& invocation) {
+    // In an archive that has ended it adjusts no settings, and takes the file's.
+    const bool asks_for_three =
+        world_.machine().disk.find("/cluster.yaml")->bytes.find("copies: 3") != std::string::npos;
+    chronicle_.copies_asked[&world_.scheduler.process()] = asks_for_three ? 3 : 2;
     const auto note = [this](RunSettings& settings) {
       chronicle_.copies_asked[&world_.scheduler.process()] = settings.copies;
     };
