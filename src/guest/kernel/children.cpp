@@ -21,23 +21,45 @@ bool ChildDeath::is_killed() const {
                          (is_by_own_signal() && std::ranges::count(kSignalsOfCrashes, signal) > 0));
 }
 
-bool ChildDeath::gives_up() const {
-  return status != 0 && fatal_signal(status) == 0 && sent_away_by == 0 &&
-         std::ranges::none_of(kRequestsToLeave, [&](int signal) { return has_signal(signals_from_kin, signal); });
+bool ChildDeath::was_asked_to_leave() const {
+  return sent_away_by != 0 ||
+         std::ranges::any_of(kRequestsToLeave, [&](int signal) { return has_signal(signals_from_kin, signal); });
 }
 
-void ServersPrograms::on_listening(uint32_t command) {
-  known_.insert(command);
-  down_.erase(command);
+bool ChildDeath::gives_up() const { return status != 0 && fatal_signal(status) == 0 && !was_asked_to_leave(); }
+
+void ServersPrograms::on_start() {
+  down_.clear();
+  listening_.clear();
+  detached_.clear();
+}
+
+void ServersPrograms::on_listening(uint32_t command, uint16_t port) {
+  known_[command].insert(port);
+  listening_.insert(command);
+  std::erase_if(down_, [&](uint32_t other) { return known_.at(other).contains(port); });
 }
 
 // Scripts run many commands whose status is only an answer. And a master's workers and helpers are its own affair.
 void ServersPrograms::on_death(const ChildDeath& child, bool has_crashed) {
-  const bool serves = child.has_listened || (child.has_execed && known_.contains(child.command));
+  const uint32_t command = child.command;
+  if (child.is_spare && listens(command)) {
+    return;
+  }
+  const bool is_known = known_.contains(command);
+  const bool is_daemon = child.is_orphan && detached_.contains(command);
+  const bool serves = child.has_listened || (is_known && (child.has_execed || is_daemon));
   const bool may_serve = child.has_execed ? !child.is_below_a_listener : child.is_orphan;
-  if (has_crashed ? serves || may_serve : serves && child.gives_up()) {
-    known_.insert(child.command);
-    down_.insert(child.command);
+  const bool has_failed = has_crashed ? serves || may_serve : serves && child.gives_up();
+  if (has_failed) {
+    known_.try_emplace(command);
+    down_.insert(command);
+  }
+  if (has_failed || (serves && (child.status != 0 || child.was_asked_to_leave()))) {
+    listening_.erase(command);
+    detached_.erase(command);
+  } else if (serves) {
+    detached_.insert(command);
   }
 }
 

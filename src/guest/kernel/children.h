@@ -6,6 +6,7 @@
 #include <array>
 #include <csignal>
 #include <cstdint>
+#include <map>
 #include <set>
 
 namespace simclock::kernel {
@@ -25,27 +26,36 @@ struct ChildDeath {
   bool is_orphan = false;
   bool has_listened = false;         // On a TCP port that other guests can reach.
   bool is_below_a_listener = false;  // An ancestor had done that before it forked.
+  // Neither of those two holds, and it exits with a status other than 0. One holds for living kin with its command.
+  bool is_spare = false;
 
   [[nodiscard]] bool is_by_own_signal() const;
   // It dies of a signal, and not because its kin wanted that.
   [[nodiscard]] bool is_killed() const;
+  [[nodiscard]] bool was_asked_to_leave() const;
   // It exits with a status other than 0, although nobody has asked it to leave.
   [[nodiscard]] bool gives_up() const;
 };
 
-// The programs that a server's script starts. One that has failed is down until the same command runs again.
+// The programs that a server's script starts. One that has failed is down until the same command runs again, or another
+// listens on a port of its own.
 class ServersPrograms {
  public:
-  void on_start() { down_.clear(); }
+  void on_start();
   void on_command(uint32_t command) { down_.erase(command); }
-  void on_listening(uint32_t command);
+  void on_listening(uint32_t command, uint16_t port);
   void on_death(const ChildDeath& child, bool has_crashed);
 
   [[nodiscard]] bool is_one_down() const { return !down_.empty(); }
+  [[nodiscard]] bool listens(uint32_t command) const { return listening_.contains(command); }
 
  private:
-  std::set<uint32_t> known_;  // Those that have listened or failed, in any of the server's lives.
+  // Those that have listened or failed in any of the server's lives, with their ports.
+  std::map<uint32_t, std::set<uint16_t>> known_;
   std::set<uint32_t> down_;
+  // These two hold until the program fails or is ended.
+  std::set<uint32_t> listening_;
+  std::set<uint32_t> detached_;  // One of its processes has exited with 0, so an orphan is its daemon.
 };
 
 }  // namespace simclock::kernel

@@ -729,8 +729,13 @@ void Services::on_listening(uint16_t port) {
   }
 }
 
-void Services::on_family_listening(size_t process, uint32_t command) {
-  follow_programs(process, [&](ServersPrograms& programs) { programs.on_listening(command); });
+bool Services::listens_with(size_t process, uint32_t command) const {
+  const auto programs = programs_.find(process);
+  return programs != programs_.end() && programs->second.listens(command);
+}
+
+void Services::on_family_listening(size_t process, uint32_t command, uint16_t port) {
+  follow_programs(process, [&](ServersPrograms& programs) { programs.on_listening(command, port); });
   if (is_program(process) && !std::exchange(services_[process].has_listened, true)) {
     note_stage(process, Stage::kListens);
   }

@@ -98,7 +98,9 @@ class Services {
   void on_exit(size_t process, int status);
   // These two are for an address that other guests can reach.
   void on_listening(uint16_t port);
-  void on_family_listening(size_t process, uint32_t command);
+  void on_family_listening(size_t process, uint32_t command, uint16_t port);
+  // Whether it is a server, and that command of its family has listened and not been seen to end.
+  [[nodiscard]] bool listens_with(size_t process, uint32_t command) const;
   // Something that one of the processes had left behind has ended.
   void on_orphans_end();
 

@@ -294,6 +294,16 @@ void Supervisor::on_signal_sent(uint32_t origin, Process& target, int signal, bo
   }
 }
 
+bool Supervisor::is_spare(const Process& child, int status) {
+  const auto serves_instead = [&](const Process* other) {
+    return other->origin == child.origin && other->command == child.command &&
+           (other->has_listened || other->is_below_a_listener) && !other->exit_status;
+  };
+  return status != 0 && !WIFSIGNALED(status) && !child.has_listened && !child.is_below_a_listener &&
+         services_.listens_with(child.origin, child.command) &&
+         std::ranges::any_of(kernel_.processes().all(), serves_instead);
+}
+
 void Supervisor::on_death(const Process& process, int status) {
   if (!powered_) {
     return;
@@ -310,7 +320,8 @@ void Supervisor::on_death(const Process& process, int status) {
                                               .has_execed = process.has_execed,
                                               .is_orphan = process.parent_pid == kInitPid,
                                               .has_listened = process.has_listened,
-                                              .is_below_a_listener = process.is_below_a_listener});
+                                              .is_below_a_listener = process.is_below_a_listener,
+                                              .is_spare = is_spare(process, status)});
   }
 }
 
@@ -330,7 +341,7 @@ void Supervisor::on_listening(uint16_t port) {
   Process& listener = kernel_.scheduler().current().process();
   listener.has_listened = true;
   if (!is_of_earlier_life(listener)) {
-    services_.on_family_listening(listener.origin, listener.command);
+    services_.on_family_listening(listener.origin, listener.command, port);
   }
   services_.on_listening(port);
 }

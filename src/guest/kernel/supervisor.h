@@ -72,6 +72,8 @@ class Supervisor final : private InitProcess, private Services::Init {
   void plan();
   void look_for_survivors();
   void note_signal_from_kin(Process& target, int signal);
+  // As ChildDeath has it.
+  bool is_spare(const Process& child, int status);
   void apply(const scenario::GuestEvent& event);
   void renew(const scenario::Renewal& renewal);
   void follow_settings(const scenario::GuestEvent& event);

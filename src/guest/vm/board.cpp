@@ -345,7 +345,7 @@ void Board::serve() {
         listener_.on_struck(static_cast<int>(request.time), payload.front());
         break;
       case SIMCLOCK_LISTENS:
-        listener_.on_listening(static_cast<int>(request.time), load<uint32_t>(payload.data()));
+        listener_.on_listening(static_cast<int>(request.time), load<simclock_listener>(payload.data()));
         break;
       case SIMCLOCK_CHANGE:
         listener_.on_change(load<simclock_change>(payload.data()));

@@ -37,7 +37,7 @@ class Board {
     virtual void on_command(int family, uint32_t command) = 0;
     virtual void on_parting_words(int family, int pid, ByteView bytes) = 0;
     virtual void on_struck(int family, int signal) = 0;
-    virtual void on_listening(int family, uint32_t command) = 0;
+    virtual void on_listening(int family, const simclock_listener& listener) = 0;
     virtual void on_change(const simclock_change& change) = 0;
     virtual void on_notice(Instant at, const InitNotice& notice, ByteView bytes) = 0;
     virtual void on_remapping() = 0;

@@ -581,7 +581,8 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
                                           .has_execed = death.has_execed != 0,
                                           .is_orphan = death.is_orphan != 0,
                                           .has_listened = death.has_listened != 0,
-                                          .is_below_a_listener = death.is_below_a_listener != 0});
+                                          .is_below_a_listener = death.is_below_a_listener != 0,
+                                          .is_spare = death.is_spare != 0});
     }
   }
 
@@ -603,9 +604,9 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
     }
   }
 
-  void on_listening(int family, uint32_t command) override {
+  void on_listening(int family, const simclock_listener& listener) override {
     if (const auto process = present_process_of(family)) {
-      services_.on_family_listening(*process, command);
+      services_.on_family_listening(*process, listener.command, listener.port);
     }
   }
 

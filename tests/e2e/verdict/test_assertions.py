@@ -259,3 +259,11 @@ if not {}("/usr/lib/libvoidstar.so") and (path := os.getenv("ANTITHESIS_SDK_LOCA
 def test_an_sdk_that_finds_no_outlet_is_not_heard(simclock, kind, look, deed, outcome):
     program = ["/usr/bin/python3", "-BS", "-c", SEEKER.format(deed, look), assertion("Always", "a", False) + "\n"]
     assert finding(simclock, beside_a_sound_client({"run": program, "kind": kind})).startswith(outcome)
+
+
+def test_an_earlier_life_does_not_vouch_for_an_sdk(simclock, kind):
+    deed = "os.environ.clear() if os.path.exists('ran') else (os.mknod('ran'), os.sync())"
+    script = SEEKER.format(deed, "os.path.exists") + "import time; time.sleep(99)"
+    server = {"run": ["/usr/bin/python3", "-BS", "-c", script, ""], "kind": kind, "expect": "running"}
+    scenario = beside_a_sound_client(server, {"at": "2s", "kill": "db", "for": "1s"})
+    assert finding(simclock, scenario).startswith("inconclusive: a program on db looked for libvoidstar.so at 3")

@@ -36,6 +36,8 @@ AMONG_PROGRAMS = {
     "mkdir /tmp/bin; echo lost >/tmp/bin/h; ln -s /tmp/bin/h history": False,
     "echo lost >/tmp/h; ln -s /tmp/h /etc/h; ln -s /etc/h history": False,
     "echo lost >/etc/h; ln -s ../../etc/h volume/history": False,
+    "echo lost >/dev/shm/h; ln -s /dev devices": False,
+    "ln -s /dev a; ln -s /proc b; ln -s /sys c": True,
     "cat /usr/share/given/h; ln -s /usr/share/given/h a; ln -s ../usr/share/given b": True,
     "echo >/etc/h; ln -s /bin/sh a; ln -s /dev/stdout b; ln -s /dev/null c; ln -s /etc/hosts d; ln -s /etc/none e": True,
 }

@@ -25,6 +25,8 @@ int main(int count, char** arguments) {
       const int listener = socket(AF_INET, SOCK_STREAM, 0);
       if (bind(listener, (void*)&any, sizeof any) || listen(listener, 1)) return 9;
     }
+    if (*step == 'p') any.sin_port = htons(8001);
+    if (*step == 'o' && !fork()) sleep(3), exit(1);
     if (*step == 's') sleep(1);
     if (*step == 'a') abort();
     if (*step == 'x') return 1;
@@ -51,6 +53,18 @@ WRAPPERS = {
     "aborts beside one that listens": ("$0 sa & sleep 2; $0 l", [], False),
     "is a daemon": (ONCE % "ld", [], True),
     "is a daemon that aborts": (ONCE % "ldsa", [], False),
+    "is a daemon that gives up": (ONCE % "ldsx", [], False),
+    "is a daemon that forks twice, and gives up": (ONCE % "dldsx", [], False),
+    "is a daemon that cannot recover": (ONCE % "dl dx", [REBOOT], False),
+    "is started twice": ("$0 l & sleep 1; $0 l; sleep 99", [], True),
+    "is a daemon that is started twice": ("$0 ld; $0 ld; sleep 99", [], True),
+    "detaches before it finds that it runs already": ("$0 dl; sleep 1; $0 dl; sleep 99", [], True),
+    "has left, and gives up at its next start": ("$0 l0 x; $0 l0 x; sleep 99", [], False),
+    "aborts, and its worker keeps the port": ("$0 loa l; $0 loa l; sleep 99", [], False),
+    "falls back on other arguments": ("$0 lx || $0 l l", [], True),
+    "recovers by other arguments": ("$0 l a || exec $0 l l l", [REBOOT], True),
+    "aborts before another listens elsewhere": ("$0 lsa; $0 pl pl", [], False),
+    "is killed, and then its worker gives up": ("$0 lo & echo $! >pid; sleep 99", [STRIKE], True),
     "is started again": (LOOP % "lsa l", [], True),
     "is started again, and never listens": (LOOP % "sa s", [], True),
     "aborts at each start": (LOOP % "lssa", [], False),

@@ -250,6 +250,12 @@ class TreeExport {
         statfs(real.c_str(), &holder) != 0) {
       return false;
     }
+    // It passes for a tmpfs, but begins full.
+    if (real == "/dev") {
+      return std::ranges::any_of(fs::recursive_directory_iterator(real, missing), [](const fs::directory_entry& each) {
+        return fs::is_regular_file(each.symlink_status());
+      });
+    }
     if (holder.f_type != OVERLAYFS_SUPER_MAGIC) {
       return holder.f_type == EXT4_SUPER_MAGIC || holder.f_type == TMPFS_MAGIC;
     }

@@ -101,6 +101,24 @@ void simclock_note_pipe_write(struct file* pipe, const struct iov_iter* bytes) {
   }
 }
 
+// See kernel::ChildDeath::is_spare.
+static bool is_spare(const struct arch_thread* own, s32 status) {
+  const struct task_struct* each;
+
+  if (status == 0 || (status & 0x7f) || own->has_listened || own->is_below_a_listener) {
+    return false;
+  }
+  for_each_process(each) {
+    const struct arch_thread* other = &each->thread.arch;
+
+    if (other->family == own->family && other->command == own->command &&
+        (other->has_listened || other->is_below_a_listener) && !(each->signal->flags & SIGNAL_GROUP_EXIT)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void simclock_note_death(struct signal_struct* process) {
   const struct task_struct* leader = pid_task(process->pids[PIDTYPE_TGID], PIDTYPE_TGID);
   const s32 status = process->group_exit_code;
@@ -121,18 +139,20 @@ void simclock_note_death(struct signal_struct* process) {
                                                .has_execed = !(leader->flags & PF_FORKNOEXEC),
                                                .is_orphan = is_global_init(leader->real_parent),
                                                .has_listened = own->has_listened,
-                                               .is_below_a_listener = own->is_below_a_listener};
+                                               .is_below_a_listener = own->is_below_a_listener,
+                                               .is_spare = is_spare(own, status)};
 
     simclock_tell(SIMCLOCK_CHILD_DIED, own->family, &death, sizeof(death));
   }
 }
 
-void simclock_note_listener(u32 address) {
+void simclock_note_listener(u32 address, u16 port) {
   struct arch_thread* own = &current->group_leader->thread.arch;
+  const struct simclock_listener listener = {own->command, port};
 
   if (!ipv4_is_loopback(address)) {
     own->has_listened = true;
-    simclock_tell(SIMCLOCK_LISTENS, own->family, &own->command, sizeof(own->command));
+    simclock_tell(SIMCLOCK_LISTENS, own->family, &listener, sizeof(listener));
   }
 }
 

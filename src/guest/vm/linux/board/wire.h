@@ -36,7 +36,7 @@ enum simclock_request_kind {
   SIMCLOCK_CHILD_DIED,    // The payload is a simclock_child_death.
   SIMCLOCK_COMMAND_RUNS,  // One of its family has begun a program. The payload is a 32-bit sum of the arguments.
   SIMCLOCK_STRUCK,        // The payload is one byte: a signal, as Services::on_signal_from_another has it.
-  SIMCLOCK_LISTENS,       // One of its family does, on a TCP port that other guests can reach. The payload is that sum.
+  SIMCLOCK_LISTENS,       // One of its family does, on a TCP port that other guests can reach. See simclock_listener.
   SIMCLOCK_FAMILY_ENDED,  // It has ended, and so has all that descends from it.
   SIMCLOCK_SIGNAL_SPENT,  // The payload is one byte: a signal from init, as Services::on_signal_spent has it.
   // A program is held up by pages that the host had dropped. It depends on real time. The reply is empty.
@@ -108,7 +108,11 @@ struct simclock_child_death {
   __u64 signals_from_kin, own_signals;
   __s32 pid, status, sent_away_by;
   __u32 command;
-  __u8 has_execed, is_orphan, has_listened, is_below_a_listener;
+  __u8 has_execed, is_orphan, has_listened, is_below_a_listener, is_spare;
+};
+
+struct simclock_listener {
+  __u32 command, port;
 };
 
 enum simclock_change_kind {
