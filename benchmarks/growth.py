@@ -1,10 +1,13 @@
 #!/usr/bin/env python3
-"""How memory and time grow with the guests, messages with the hosts of a flat network, and planning with the cells."""
+"""How memory and time grow with the guests, messages with the hosts of a flat network, planning with the cells, and
+saving a final file with its names."""
 
 import argparse
+import json
 import os
 import re
 import subprocess
+import tempfile
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -62,11 +65,27 @@ def cells(count: int, flags: Options) -> Figures:
     return {"CPU seconds to plan": children_cpu_seconds() - before}
 
 
+def names(count: int, flags: Options) -> Figures:
+    figures = {}
+    for kind, megabytes in ("process", 64), ("vm", 1):
+        script = (
+            f"import os; open('0', 'wb').write(os.urandom({megabytes} << 20)); "
+            f"[os.link('0', str(name)) for name in range(1, {count})]"
+        )
+        guest = {"kind": kind, "cpu": "free", "keep": "none", "run": ["python3", "-c", script]}
+        with tempfile.NamedTemporaryFile("w", suffix=".yaml") as scenario:
+            print(json.dumps({"duration": "1h", "guests": {"linker": guest}}), file=scenario, flush=True)
+            with experiment(scenario.name, ["--cores", "1", *flags]) as run:
+                figures[f"CPU seconds of a {kind} guest"] = run.cpu_seconds
+    return figures
+
+
 def main() -> None:
     measures = {
         "guests": (guests, [3000, 10_000, 30_000]),
         "hosts": (hosts, [8, 32, 128]),
         "cells": (cells, [1, 3, 10]),
+        "names": (names, [1, 2000, 20_000]),
     }
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags are passed to simclock.")
     parser.add_argument("what", choices=measures)

@@ -238,6 +238,22 @@ static void threads(long count) {
   free(all);
 }
 
+static void* rest(void* unused) {
+  pause();
+  return unused;
+}
+
+// They end only with their process.
+static void left_threads(long count) {
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, 1 << 16);
+  for (long index = 0; index < count; ++index) {
+    pthread_t thread;
+    require(pthread_create(&thread, &attributes, rest, NULL) == 0);
+  }
+}
+
 static void wait_for_children(long count) {
   for (int status = 0; count > 0; --count) {
     require(wait(&status) > 0 && status == 0);
@@ -297,6 +313,7 @@ int main(int argc, char** argv) {
                                                {"mappings", mappings},
                                                {"heap-pages", heap_pages},
                                                {"threads", threads},
+                                               {"left-threads", left_threads},
                                                {"processes", processes},
                                                {"programs", programs},
                                                {"acceptors", acceptors},

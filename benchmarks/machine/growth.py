@@ -14,6 +14,7 @@ SMALL_COUNTS = {
     "mappings": 3000,
     "heap-pages": 50_000,
     "threads": 2500,
+    "left-threads": 2500,
     "processes": 400,
     "programs": 200,
     "acceptors": 30,

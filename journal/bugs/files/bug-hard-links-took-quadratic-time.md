@@ -16,6 +16,6 @@
 
 A VM that has to be booted again for its files still sends each name whole, since the first boot may have cut the first name short.
 
-**Test:** `test_a_folder_of_the_host_is_searched_for_hard_links_once` and `test_a_file_with_many_names_is_saved_once`.
+**Test:** `test_a_folder_of_the_host_is_searched_for_hard_links_once` counts how often the folder is opened. Saving differs only in its time, so `benchmarks/growth.py names` measures that, and `test_each_name_of_a_final_file_has_all_its_bytes` checks the result.
 
 **Cost:** none.

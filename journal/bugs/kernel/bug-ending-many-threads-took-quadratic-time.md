@@ -8,6 +8,6 @@
 
 **Fix:** the process remembers that none is, or which one was. The second run now takes 1.4 s, with the same digest.
 
-**Test:** `test_a_process_ends_its_threads_as_cheaply_as_they_end_themselves`.
+**Test:** none, since only the time differs, and the first test compared CPU times. `benchmarks/machine/growth.py --only left-threads` measures it.
 
 **Cost:** none.
