@@ -19,8 +19,9 @@ A program that exits with 1 at its first start, and never listens, has the recor
 | --- | --- |
 | Once anything in the family listens | `./db & exec ./exporter` would pass if `db` crashed first. |
 | Once the same file runs again | Every Python or Java program is the same file. |
-| Once the same arguments run again | Built. A wrapper that changes them at each start stays in doubt. |
+| Once the same arguments run again | Built first. `db --join \|\| db --bootstrap` stayed in doubt. |
+| That, or once another command listens on its port | Built. |
 
 The first plan had only that. A loop whose later starts all fail would then be up between two failures, so the judge keeps a second `Career` for each server, in which a program's failure ends a life and its return begins one. It is the rule for `restart`, unchanged.
 
-The 23 scripts in `test_wrapped_servers.py` are the measure: 11 are sound, and 12 are not.
+The scripts in `test_wrapped_servers.py` are the measure.

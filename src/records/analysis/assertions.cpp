@@ -80,19 +80,29 @@ class LineCollector final : public RecordVisitor {
 
 class MuteSdkFinder final : public RecordVisitor {
  public:
-  std::map<std::pair<GuestId, uint32_t>, Instant> seekers;  // By pid.
+  // A guest, one of the scenario's processes, its life and a pid. Each boot gives out the same pids.
+  using Program = std::tuple<GuestId, uint32_t, uint32_t, uint32_t>;
+
+  std::map<Program, Instant> seekers;
 
  private:
   void note(GuestId guest, Instant at, std::string_view text) override {
-    if (const auto piece = events::AssertionNote::parse(text); piece && !piece->bytes.empty()) {
-      heard_.emplace(guest, piece->pid);
-      seekers.erase({guest, piece->pid});
-    } else if (piece && !heard_.contains({guest, piece->pid})) {
-      seekers.try_emplace({guest, piece->pid}, at);
+    if (const auto piece = events::AssertionNote::parse(text)) {
+      const Program program{guest, piece->process, lives_[{guest, piece->process}], piece->pid};
+      if (!piece->bytes.empty()) {
+        heard_.insert(program);
+        seekers.erase(program);
+      } else if (!heard_.contains(program)) {
+        seekers.try_emplace(program, at);
+      }
+    } else if (const auto stage = events::StageNote::parse(text);
+               stage && stage->stage == events::StageNote::Stage::kBegun) {
+      ++lives_[{guest, stage->process}];
     }
   }
 
-  std::set<std::pair<GuestId, uint32_t>> heard_;
+  std::map<std::pair<GuestId, uint32_t>, uint32_t> lives_;
+  std::set<Program> heard_;
 };
 
 // Some SDKs put nothing between their reports.
@@ -194,11 +204,11 @@ std::optional<std::string> find_mute_sdk(const SavedRun& run, const std::vector<
   MuteSdkFinder finder;
   read_outputs(run, finder);
   for (const auto& [writer, at] : finder.seekers) {
-    if (std::ranges::count(guests, writer.first) > 0) {
+    if (const GuestId guest = std::get<0>(writer); std::ranges::count(guests, guest) > 0) {
       return fmt::format(
           "a program on {} looked for libvoidstar.so at {} s, as an SDK does, and then opened no file for its reports. "
           "Have it keep ANTITHESIS_SDK_LOCAL_OUTPUT as simclock sets it",
-          run.name_of(writer.first), seconds_text(at));
+          run.name_of(guest), seconds_text(at));
     }
   }
   return std::nullopt;
