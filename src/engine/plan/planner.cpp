@@ -123,6 +123,21 @@ Plan summary_of(const Cuts& cuts) {
   return plan;
 }
 
+// Hosts share promises only if all hear each other. Without those, no time is skipped while any packet is on its way,
+// and near hosts go in step however little their guests do. But each promise is told to all, which costs busy hosts
+// more than it saves if they are many, or if their steps are long.
+void join_few_near_hosts(Plan& plan) {
+  constexpr size_t kMostHosts = 16;
+  constexpr Duration kLongStep = 200us;
+  if (plan.neighbours.size() > kMostHosts || plan.lookahead_between_hosts >= kLongStep) {
+    return;
+  }
+  for (auto& [host, neighbours] : plan.neighbours) {
+    std::ranges::transform(plan.workers, std::inserter(neighbours, neighbours.end()), &WorkerSummary::host);
+    neighbours.erase(host);
+  }
+}
+
 }  // namespace
 
 struct Planner::State {
@@ -186,6 +201,9 @@ Plan Planner::plan(const PlanRequest& request) const {
   }
   Plan plan = summary_of(cuts);
   plan.tree = tree_for(cuts, scenario).tree;
+  if (scenario.window == 0ns && plan.tree.least_lookahead == kForever) {
+    join_few_near_hosts(plan);
+  }
   plan.hop_seconds = traffic.hop_seconds();
   std::vector<Territory> territories = find_territories(scenario, order, cuts.ports, plan.workers.size());
   for (const WorkerId copier : cuts.copiers) {

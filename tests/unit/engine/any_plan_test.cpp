@@ -460,6 +460,26 @@ TEST(Idleness, IsSkippedAcrossHosts) {
   EXPECT_LT(cluster.messages(), 100 * outcome.packets());
 }
 
+// The hosts at the two ends of the line pass packets only by way of the others' ports.
+TEST(Idleness, IsSkippedWhileAPacketIsOnALongLinkThoughSomeHostsAreNoNeighbours) {
+  constexpr uint32_t kHosts = 6;
+  Sketch sketch{{.duration = 1s}};
+  for (uint32_t router = 0; router < kHosts; ++router) {
+    router == 0 ? void(sketch.router()) : void(sketch.link(sketch.router(), router - 1, {.latency = 30us}));
+    chatter(sketch.guest(router), 100ms, 1s);
+  }
+  scenario::Guest& far = sketch.guest(0);
+  far.access.latency = 60ms;
+  chatter(far, 100ms, 1s);
+  const Plan plan = plan_for(sketch.scenario, kHosts, 1);
+  ASSERT_EQ(plan.neighbours.size(), kHosts);
+  TestCluster cluster(sketch.scenario, plan);
+  const Outcome outcome = cluster.finish();
+  EXPECT_EQ(outcome, TestCluster(sketch.scenario, plan_for(sketch.scenario, 1, 1)).finish());
+  EXPECT_GT(outcome.packets(), 50);
+  EXPECT_LT(cluster.messages(), 200 * outcome.packets());
+}
+
 TEST(Idleness, OfMostWorkersCostsThemNothing) {
   constexpr int kEvents = 10'000;
   Sketch sketch{{.duration = kEvents * 100us}};
