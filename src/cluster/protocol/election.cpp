@@ -95,7 +95,7 @@ void throw_spoilt_copy(const std::string& name) {
 }
 
 std::string describe_lost_file(const std::string& name) {
-  return fmt::format("both copies of {} are gone or damaged", name);
+  return fmt::format("both copies of {} are out of reach, gone or damaged", name);
 }
 
 Trouble trouble_with_disk(const std::exception& error) {

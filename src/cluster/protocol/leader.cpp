@@ -134,6 +134,9 @@ void Leader::found(History seed) {
 
 void Leader::resume(std::optional<Instant> reached, std::optional<History> recalled) {
   recalled_ = std::move(recalled);
+  if (roster_.connected().empty()) {
+    return fail_for({Obstacle::Kind::kNoMajority, "no majority: no host could join"}, kResumeAdvice);
+  }
   const auto newest = newest_history(votes_at_start_);
   if (!newest) {
     return fail_for({Obstacle::Kind::kNoMajority, "no majority: no host that could join has this run's data"},

@@ -4,6 +4,8 @@ import re
 import subprocess
 
 from support.harness import PROGRAMS, wait_for
+from support.lost_copies import stopped_at_a_checkpoint
+from support.tickers import TICKERS, check_result
 
 
 def test_guests_are_parted_before_they_fill_a_disk_though_no_checkpoint_is_due(simclock, make_rig):
@@ -82,3 +84,25 @@ def test_a_lost_hosts_records_are_not_logged_again_on_full_disks(simclock, make_
     assert not re.search("would fill|no room", str(run.wait().summary["recoveries"])) and run.summary["copies"] == 2
     assert run.digest == plain.digest and run.trace() == plain.trace() and len(plain.trace()) > 100
     run.verify()
+
+
+def test_full_disks_are_not_said_to_have_lost_the_run(simclock, make_rig):
+    rig = make_rig(5)
+    run = stopped_at_a_checkpoint(rig, TICKERS)
+    for host in rig.hosts:
+        rig.fill_disk(host)
+        rig.start_agent(host)
+    refused = rig.resume(run.dir, host_timeout="1s").wait(1)
+    assert "free space" in refused.said and "--as-new-run" not in refused.said and "has this run's" not in refused.said
+
+    # A majority, but without either copy of one piece of the checkpoint. A log would come back from the folder.
+    piece = "runs/*/checkpoints/*-0000000002000000000/network-0"
+    holders = [host for host in rig.hosts if list(rig.data(host).glob(piece))]
+    assert len(holders) == 2
+    for host in set(rig.hosts) - set(holders):
+        rig.free_disk(host)
+    refused = rig.resume(run.dir, host_timeout="1s").wait(1)
+    assert "free space" in refused.said and "out of reach" in refused.said
+
+    rig.mend()
+    check_result(simclock, rig.resume(run.dir))
