@@ -28,6 +28,7 @@ using EventKind = scenario::GuestEvent::Kind;
 
 // A kernel that hands back nothing for this long, on a sound disk, never will.
 constexpr Duration kExportPatience = 1h;
+constexpr uint64_t kMemoryForNames = uint64_t{2} << 30;  // Init holds all those of a folder that it hands back.
 
 // A `corrupt` takes no time, unless init has to wait for a request that a disk already has. Programs then go on.
 constexpr Duration kLongestHoldForCorruption = 1ms;
@@ -126,11 +127,16 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
     if (has_lost_changes_unnoted_ || (!intake.has_all() && !is_synced_ && authorship_.may_have_unsaved())) {
       report_.warnings.emplace_back(events::kUndoneAtTheEnd);
     }
-    if (!intake.has_all()) {
-      attempt_export(intake, [&] {
-        power_on(spec(), BootPurpose::kExport);
-        board_->boot_until(kStart - guest::kUptimeAtStart);
-      });
+    // The page cache would fill any memory, so more of that is the last resort.
+    for (const uint64_t more_memory : {uint64_t{0}, kMemoryForNames}) {
+      if (!intake.has_all()) {
+        scenario::Guest guest = spec();
+        guest.memory_bytes += more_memory;
+        attempt_export(intake, [&] {
+          power_on(guest, BootPurpose::kExport);
+          board_->boot_until(kStart - guest::kUptimeAtStart);
+        });
+      }
     }
     std::ranges::move(intake.losses(), std::back_inserter(report_.unmet_expectations));
   }
@@ -417,6 +423,7 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
   }
 
   void boot() {
+    const Doing doing(Task::kHostFiles);  // It may copy large `files`, and no program runs yet.
     scenario::Guest timed = spec();
     timed.clock = settings_.clock;
     timed.cpu.quota_thousandths = settings_.quota_thousandths;

@@ -36,6 +36,15 @@ def test_the_working_folder_goes_by_its_path(simclock, steps, events):
 
 
 @both_kinds
+@pytest.mark.parametrize("removal", ["mv /srv/app /old", "rmdir /srv/app"])
+def test_a_later_program_starts_in_the_folder_that_has_the_path(simclock, vm_kernel, kind, removal):
+    script = f"cd /; {removal}; mkdir /srv/app; echo rows > /srv/app/table; sleep 9"
+    later = {"at": "1s", "exec": "a", "command": ["sh", "-c", "tee copy < table"]}
+    run = run_script(simclock, script, later, kind=kind)
+    assert (run.stdout("a"), results_of(run)) == ("rows\n", ["copy", "table"])
+
+
+@both_kinds
 def test_a_working_folder_that_has_gone_is_made_again(simclock, kind):
     script = "[ -d /done ] && exec touch table; mkdir /done; cd /; rmdir /srv/app; sync; sleep 9"
     assert results_of(run_script(simclock, script, KILL, kind=kind)) == ["table"]

@@ -60,9 +60,13 @@ void export_name(uint32_t depth, const std::string& name, mode_t mode, const std
 }
 
 std::deque<std::string> names_in(const fs::path& folder) {
+  constexpr size_t kNamesThatAlwaysFit = 10'000;
   std::deque<std::string> names;
   for (const fs::path& path : fs::directory_iterator(folder)) {
     names.push_back(path.filename());
+    if (names.size() == kNamesThatAlwaysFit && !is_in_memory(folder)) {
+      save_for_another_boot();  // If the rest fill the guest's memory, a boot with more of it takes over.
+    }
   }
   return names;
 }
@@ -379,8 +383,8 @@ class TreeExport {
 std::set<ino_t> changed_linked_files() {
   constexpr size_t kDigits = 2 * sizeof(ino_t);
   std::set<ino_t> inodes;
-  for (const std::string& name : names_in("disk/work/index")) {
-    if (name.size() > 2 * kDigits) {
+  for (const fs::path& copy : fs::directory_iterator("disk/work/index")) {
+    if (const std::string name = copy.filename(); name.size() > 2 * kDigits) {
       inodes.insert(be64toh(std::stoull(name.substr(name.size() - 2 * kDigits, kDigits), nullptr, 16)));
     }
   }

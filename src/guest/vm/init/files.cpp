@@ -214,6 +214,13 @@ void bind_second_places_again(const scenario::Guest& guest) {
 
 }  // namespace
 
+void write_back_now_and_then() {
+  constexpr int kFilesAtOnce = 2048;
+  if (static int files = 0; ++files % kFilesAtOnce == 0) {
+    sync();
+  }
+}
+
 bool is_in_memory(const std::string& path) {
   struct statfs status {};
   return statfs(path.c_str(), &status) == 0 && status.f_type == TMPFS_MAGIC;

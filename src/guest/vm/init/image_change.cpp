@@ -70,6 +70,7 @@ guest::ModeAndOwner mode_and_owner_of(const struct stat& status) {
 
 // Setting the times that it has makes the overlay copy it, or link it to the copy that it has under another name.
 void bring_to_disk(const FileDescriptor& folder, const std::string& name, const struct stat& status) {
+  write_back_now_and_then();
   check_call(
       utimensat(folder.get(), name.c_str(), std::array{status.st_atim, status.st_mtim}.data(), AT_SYMLINK_NOFOLLOW),
       "keep " + name);
@@ -150,6 +151,7 @@ class ImageChange {
       if (!fresh || !change.suits(fresh->st_mode)) {
         continue;
       }
+      write_back_now_and_then();
       // Another name of a file may have brought a change already.
       const guest::ModeAndOwner present = mode_and_owner_of(status_at(kTree, path).value());
       const guest::ModeAndOwner wanted = change.applied_to(S_ISDIR(present.mode) ? mode_and_owner_of(*fresh) : present);
@@ -229,6 +231,7 @@ class ImageChange {
     const size_t length = path_.size();
     for (const auto& [name, type] : entries_of(FileDescriptor::open(".", O_RDONLY))) {
       path_.append("/").append(name);
+      write_back_now_and_then();
       if (!staying_.contains(path_)) {
         type == DT_DIR ? clean_subfolder(name) : clean_file(name);
       }
@@ -279,11 +282,8 @@ bool has_attributes(const std::string& path) {
 }
 
 void change_image(const BootPlan& plan) try {
-  // The walks hold each level's folders, and a guest chooses the depth.
-  constexpr rlim_t kMostDescriptors = 1 << 20;
-  const rlimit descriptors{kMostDescriptors, kMostDescriptors};
+  // The walks recurse, and a guest chooses the depth.
   const rlimit stack{RLIM_INFINITY, RLIM_INFINITY};
-  check_call(setrlimit(RLIMIT_NOFILE, &descriptors), "allow more descriptors");
   check_call(setrlimit(RLIMIT_STACK, &stack), "allow more stack");
   ImageChange change(plan);
   mount_own_disk();

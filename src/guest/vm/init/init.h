@@ -59,5 +59,8 @@ void find_lost_damage(const BootPlan& plan);
 void export_files(const FileDescriptor& staging, const scenario::Guest& guest, bool is_first_boot);
 // What that cannot read is left to a boot that sees only the disks.
 void save_for_another_boot();
+// Call it for each file of a walk that changes many. Init's work takes no time, so Linux never writes the changes back
+// by itself, and they would fill its memory.
+void write_back_now_and_then();
 
 }  // namespace simclock::vm

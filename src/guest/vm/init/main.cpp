@@ -1,5 +1,6 @@
 // Process 1 of a VM.
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -24,6 +25,9 @@ void open_streams() {
 }
 
 void run() {
+  // For the programs, and for init's own walks, which hold each level's folders.
+  const rlimit open_files{scenario::ResourceLimit::kMostOpenFiles, scenario::ResourceLimit::kMostOpenFiles};
+  check_call(setrlimit(RLIMIT_NOFILE, &open_files), "raise the limit on open files");
   const auto plan = decode<BootPlan>(read_file(kPlanFile));
   if (plan.purpose == BootPurpose::kWriteKeptSectors) {
     return write_kept_sectors(plan.guest);

@@ -34,7 +34,6 @@
 namespace simclock::vm {
 namespace {
 
-constexpr rlim_t kOpenFiles = scenario::ResourceLimit::kMostOpenFiles;
 constexpr unsigned long kUsualTimerSlackNs = 50'000;
 
 Instant now() { return kStart + WallClock::now().time_since_epoch() - guest::kUptimeAtStart; }
@@ -67,6 +66,8 @@ bool take_on(const scenario::Bounds& bounds) {
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
   notify({InitNotice::Kind::kStarted, index, static_cast<uint64_t>(setsid())});
+  // The guest may have put another folder there. If it has left none, programs start in the old one.
+  std::ignore = chdir(guest.working_folder.c_str());
   if (process.role == scenario::Process::Role::kCheck) {
     const int null = open("/dev/null", O_WRONLY | O_CLOEXEC);
     dup2(null, STDOUT_FILENO);
@@ -247,8 +248,6 @@ class Supervisor {
 }  // namespace
 
 void supervise(const BootPlan& plan, const FileDescriptor& staging) {
-  const rlimit open_files{kOpenFiles, kOpenFiles};
-  check_call(setrlimit(RLIMIT_NOFILE, &open_files), "raise the limit on open files");
   // Not real-time: the kernel then has no way to let a dying thread finish what init's wait() spins on.
   check_call(setpriority(PRIO_PROCESS, 0, PRIO_MIN), "raise init's priority");
   prctl(PR_SET_TIMERSLACK, 1);
