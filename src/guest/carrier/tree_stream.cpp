@@ -173,13 +173,14 @@ Names names_in(const fs::path& folder) {
 void receive_tree(Stream& in, const fs::path& folder, Names spared) {
   const fs::path top = fs::canonical(folder);
   std::vector<std::pair<fs::path, Status>> folders;  // Filling one changes its times.
+  std::map<std::string, fs::path> stand_ins;         // Of the hidden files whose other names may be yet to come.
   for (std::string name; !(name = in.read_text()).empty();) {
     const auto status = in.read<Status>();
     const std::string first = in.read_text();
     spared.insert(name);
     // What a mount hides is unpacked to nowhere.
     const bool is_hidden = is_in_another_mount(top, name);
-    const fs::path path = top / (is_hidden ? ".simclock-hidden" : name);
+    const fs::path path = top / (is_hidden ? ".simclock-hidden" + std::to_string(stand_ins.size()) : name);
     if (!S_ISDIR(status.st_mode) || !fs::is_directory(fs::symlink_status(path))) {
       fs::remove_all(path);
     }
@@ -194,7 +195,7 @@ void receive_tree(Stream& in, const fs::path& folder, Names spared) {
       continue;
     }
     if (!first.empty()) {
-      fs::create_hard_link(top / first, path);
+      fs::create_hard_link(stand_ins.contains(first) ? stand_ins.at(first) : top / first, path);
     } else if (S_ISLNK(status.st_mode)) {
       fs::create_symlink(in.read_text(), path);
     } else if (S_ISREG(status.st_mode)) {
@@ -203,9 +204,14 @@ void receive_tree(Stream& in, const fs::path& folder, Names spared) {
       check_call(mknod(path.c_str(), status.st_mode, status.st_rdev), "make " + path.string());
     }
     give_status(path, status);
-    if (is_hidden) {
+    if (is_hidden && first.empty() && status.st_nlink > 1) {
+      stand_ins.emplace(name, path);
+    } else if (is_hidden) {
       fs::remove(path);
     }
+  }
+  for (const auto& [name, path] : stand_ins) {
+    fs::remove(path);
   }
   Names unseen;
   for (std::string name; !(name = in.read_text()).empty();) {

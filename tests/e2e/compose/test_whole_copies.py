@@ -45,3 +45,43 @@ def test_a_copy_that_begins_again_keeps_nothing_of_its_first_try(simclock):
     }
     run = simclock.run({"duration": "60s", "guests": guests, "events": [{"at": "1500ms", "kill": "a", "for": "1s"}]})
     assert run.stdout("b").split() == ["own", "second"]
+
+
+@both_kinds
+def test_a_file_arrives_though_the_takers_mount_hides_its_other_name(simclock, kind):
+    add_image(simclock, "box")
+    services = {"setup": service("cd /app; mkdir m n; echo one >m/a; ln m/a m/b; ln m/a n/a; ln m/a n/b", "v:/app")}
+    for hidden in "mn":  # One of these is sent first.
+        look = "cd /app; ls -A; cat */*; stat -c %h */*"
+        services[hidden] = service(look, "v:/app:ro", f"/app/{hidden}", depends_on={"setup": COMPLETED})
+    said = words_of(simclock, project(services, kind, volumes={"v": None}))
+    assert said["m"] == said["n"] == ["m", "n", "one", "one", "2", "2"]
+
+
+@both_kinds
+@pytest.mark.parametrize(
+    "in_image, brought, said",
+    [(True, "bin", "new"), (True, "elsewhere", "old"), (False, "sbin", "new")],
+    ids=["before the image's", "not brought", "in the second folder"],
+)
+def test_a_command_is_sought_on_the_path_once_the_copy_has_arrived(simclock, kind, in_image, brought, said):
+    add_image(simclock, "box", *[file("usr/bin/tool", '#!/bin/sh\necho old "$@"; exit 3', 0o755)] * in_image)
+    fill = f"mkdir /env/{brought}; cd /env/{brought}; sed s/old/new/ /script >tool; chmod +x tool"
+    add_files(simclock, {"script": '#!/bin/sh\necho old "$@"; exit 3'})
+    keys = {"environment": {"PATH": "/env/bin:/env/sbin:/usr/bin"}, "depends_on": {"setup": COMPLETED}, "user": "app"}
+    services = {
+        "setup": service(fill, "v:/env", "./script:/script:ro"),
+        "s": service("", "v:/env:ro", command="tool word", **keys),
+    }
+    run = simclock.run(project(services, kind, volumes={"v": None}), images="images")
+    assert run.stdout("s") == f"{said} word\n"
+    assert run.warnings == ["s: tool exited with status 3"]
+
+
+def test_a_copy_on_the_path_comes_before_the_hosts_program(simclock):
+    fill = "mkdir bin; printf '#!/bin/sh\\necho copied' >bin/date; chmod +x bin/date"
+    guests = {
+        "a": {"run": ["sh", "-c", fill]},
+        "b": {"mounts": {"/env": {"copy": "a:/home/guest"}}, "env": {"PATH": "/env/bin:/usr/bin"}, "run": "date"},
+    }
+    assert simclock.run({"duration": "9s", "guests": guests}).stdout("b") == "copied\n"

@@ -1,0 +1,15 @@
+# The image's program ran in place of the one that a copy had brought
+
+**Showed as:** one service filled a volume with a virtual environment, which was first on the next one's `PATH`. That one's `command: tool` silently ran the image's
+`/usr/bin/tool`, while `env tool` ran the volume's. With two such folders on the `PATH`, only the first was tried.
+
+**Found by:** a tester of images and layouts (model-run).
+
+**Cause:** programs are looked up before the run, and one that could be seen then was preferred.
+
+**Fix:** if a copied folder comes earlier on the `PATH`, or several may have the program, the carrier is started under the program's name. It searches, and replaces
+itself with what it finds.
+
+**Test:** `compose/test_whole_copies.py::test_a_command_is_sought_on_the_path_once_the_copy_has_arrived`, and the test after it.
+
+**Failed tries and cost:** `env` would do, but an image need not have it. Such a program is no longer checked before the run, and its start takes one more `execve`.
