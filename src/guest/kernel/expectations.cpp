@@ -37,6 +37,9 @@ bool meets_expectation(const scenario::Process& spec, int status, bool told_to_s
   const int code = signal != 0 ? kShellSignalBase + signal : WEXITSTATUS(status);
   switch (spec.expect.kind) {
     case Expected::kExitStatus:
+      if (!spec.expect.excused_by_stop && signal != 0) {
+        return false;  // Shadow does not take a signal for an exit, as a shell does.
+      }
       return code == spec.expect.value || (spec.expect.value == 0 && has_succeeded(spec, status, told_to_stop));
     case Expected::kSignal:
       return signal == spec.expect.value;

@@ -168,3 +168,9 @@ def test_the_layout_has_an_output_of_over_a_gibibyte(simclock):
         {"general": {"stop_time": "5s"}, "network": {"graph": {"type": "1_gbit_switch"}}, "hosts": hosts}
     )
     assert (run.dir / "hosts/relay/sh.1001.stdout").stat().st_size == size
+
+
+@pytest.mark.parametrize("script, status", [("exit 143", 0), ("kill $$", 1)])
+def test_death_by_a_signal_is_no_exit(simclock, script, status):
+    process = {"path": "sh", "args": ["-c", script], "expected_final_state": {"exited": 143}}
+    simclock.run(configuration({"a": [process]}), status=status)
