@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 
 // Raise it whenever an image would be packed differently, or refused for a new reason: what is in the cache is not
 // judged again.
-constexpr uint64_t kFormat = 5;
+constexpr uint64_t kFormat = 6;
 // A run that has been loaded may be yet to send it.
 constexpr Duration kKeptAtLeast = 1h;
 constexpr Duration kKeptUnused = 30 * 24h;

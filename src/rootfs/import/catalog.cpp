@@ -54,8 +54,10 @@ Candidate only_one_of(const std::vector<Candidate>& candidates, const std::strin
   return chosen;
 }
 
-struct Catalog {
-  explicit Catalog(const fs::path& folder) {
+}  // namespace
+
+struct Catalog::Entries {
+  explicit Entries(const fs::path& folder) {
     std::error_code error;
     const std::set<fs::path> paths(fs::directory_iterator(folder, error), {});
     if (error) {
@@ -108,22 +110,24 @@ struct Catalog {
     }
   }
 
+  [[nodiscard]] std::optional<FoundImage> find(std::string_view name) const;
+
   std::map<std::string, Origin> by_digest;
   std::vector<Candidate> named;
   std::vector<Candidate> by_file;  // A file's name has no slash, so it stands for the last part of a name.
   std::vector<std::string> unreadable;
 };
 
-std::optional<FoundImage> find_in(const Catalog& catalog, std::string_view name) {
+std::optional<FoundImage> Catalog::Entries::find(std::string_view name) const {
   const std::string digest(name.find('@') == std::string_view::npos ? "" : name.substr(name.find('@') + 1));
-  if (const auto found = catalog.by_digest.find(digest); found != catalog.by_digest.end()) {
+  if (const auto found = by_digest.find(digest); found != by_digest.end()) {
     return FoundImage{found->second};
   }
   name = name.substr(0, name.find('@'));
-  std::vector<Candidate> candidates = called(name, catalog.named);
+  std::vector<Candidate> candidates = called(name, named);
   const bool goes_by_file = candidates.empty();
   if (goes_by_file) {
-    candidates = called(name.substr(name.rfind('/') + 1), catalog.by_file);
+    candidates = called(name.substr(name.rfind('/') + 1), by_file);
   }
   if (candidates.empty()) {
     return std::nullopt;
@@ -138,10 +142,10 @@ std::optional<FoundImage> find_in(const Catalog& catalog, std::string_view name)
   return FoundImage{image.origin, !digest.empty(), goes_by_file ? usual_name(name) : ""};
 }
 
-}  // namespace
+Catalog::Catalog(const fs::path& folder) : entries_(std::make_shared<const Entries>(folder)) {}
 
-std::optional<FoundImage> find_image(const fs::path& folder, std::string_view name, int level) {
-  std::optional<FoundImage> found = find_in(Catalog(folder), name);
+std::optional<FoundImage> Catalog::find(std::string_view name, int level) const {
+  std::optional<FoundImage> found = entries_->find(name);
   if (found && level > 1) {
     Origin& origin = found->origin;
     if (const Parts parts(origin.path); has_manifests(parts)) {
@@ -152,16 +156,15 @@ std::optional<FoundImage> find_image(const fs::path& folder, std::string_view na
   return found;
 }
 
-std::vector<std::string> names_in(const fs::path& folder) {
-  const Catalog catalog(folder);
+std::vector<std::string> Catalog::names() const {
   std::set<std::string> known;
-  for (const auto* candidates : {&catalog.named, &catalog.by_file}) {
+  for (const auto* candidates : {&entries_->named, &entries_->by_file}) {
     for (const Candidate& candidate : *candidates) {
       known.insert(usual_name(candidate.name));
     }
   }
   std::vector<std::string> names(known.begin(), known.end());
-  names.insert(names.end(), catalog.unreadable.begin(), catalog.unreadable.end());
+  names.insert(names.end(), entries_->unreadable.begin(), entries_->unreadable.end());
   return names;
 }
 

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "rootfs/import/image.h"
 
 namespace simclock::rootfs {
 namespace {
@@ -167,6 +168,24 @@ void FlatTree::put(const Member& member) {
     file = &files_.emplace_back(File{member.facts, member.target});
   }
   file->facts.mode |= S_ISLNK(file->facts.mode) ? ACCESSPERMS : 0;
+}
+
+void FlatTree::make_etc_a_folder() {
+  File* const etc = find("etc");
+  if (etc == nullptr || !S_ISLNK(etc->facts.mode)) {
+    return;
+  }
+  const fs::path place = follow_links("/etc", [&](const fs::path& path) {
+    const File* file = find(path.relative_path());
+    return file != nullptr ? file->link_target : "";
+  });
+  if (const File* real = find(place.relative_path()); real != nullptr && S_ISDIR(real->facts.mode)) {
+    File& folder = files_.emplace_back(File{real->facts});
+    for (const auto& [name, held] : real->names) {
+      folder.names[name] = &files_.emplace_back(File{etc->facts, place / name});
+    }
+    files_.front().names["etc"] = &folder;
+  }
 }
 
 Bytes FlatTree::index() const {

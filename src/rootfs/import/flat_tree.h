@@ -31,6 +31,8 @@ class FlatTree {
   // Members take effect when their layer ends, since a whiteout hides only what lower layers have, wherever it stands.
   void add(Member member);
   void end_layer();
+  // After the last layer. A guest's own files need /etc to be a folder, so a link to one becomes a folder of links.
+  void make_etc_a_folder();
 
   // As Index reads it. It leaves out devices, which would be the host's, and sockets, on which nothing listens.
   [[nodiscard]] Bytes index() const;

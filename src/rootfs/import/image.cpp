@@ -1,18 +1,18 @@
 #include "rootfs/import/image.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
 #include <deque>
 
 #include "base/error.h"
+#include "rootfs/import/stream.h"
 
 namespace simclock::rootfs {
 
 namespace fs = std::filesystem;
 
-Image::Image(Packed packed) : packed_(std::move(packed)), file_(FileDescriptor::open(packed_.file, O_RDONLY)) {
+Image::Image(Packed packed) : packed_(std::move(packed)) {
   const auto footer = load<Footer>(as_view(read_bytes(packed_.id.size - sizeof(Footer), sizeof(Footer))).data());
   index_ = read_bytes(footer.index_at, footer.index_size);
   config_ = parse_config(read_bytes(footer.index_at + footer.index_size, footer.config_size));
@@ -23,10 +23,12 @@ std::string Image::read_bytes(uint64_t offset, uint64_t size) const {
   const auto blocks_up_to = [](uint64_t end) { return (end + kSummedBytes - 1) / kSummedBytes; };
   const uint64_t first = offset / kSummedBytes;
   const uint64_t count = blocks_up_to(offset + size) - first;
+  // A scenario may have more images than this process may have descriptors.
+  const FileDescriptor file = open_to_read(packed_.file);
   const auto read_at = [&](uint64_t at, uint64_t length) {
     Bytes bytes(length);
-    file_.seek(at);
-    bytes.resize(file_.read_fully(bytes));
+    file.seek(at);
+    bytes.resize(file.read_fully(bytes));
     return bytes;
   };
   const Bytes blocks = read_at(first * kSummedBytes, count * kSummedBytes);

@@ -40,7 +40,6 @@ class Image {
   [[nodiscard]] std::string read_bytes(uint64_t offset, uint64_t size) const;
 
   Packed packed_;
-  FileDescriptor file_;
   std::string index_;
   Config config_;
 };

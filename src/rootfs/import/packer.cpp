@@ -144,7 +144,7 @@ class Packer {
       const Blob& layer = manifest.layers[index];
       add_layer(parts.open(layer.part), layer.digest, digests.empty() ? "" : digests[index]);
     });
-    return writer_.finish(tree_.index(), config);
+    return finish(config);
   }
 
   ContentId pack_folder(const fs::path& folder) {
@@ -153,15 +153,20 @@ class Packer {
       add(std::move(member), contents);
     });
     tree_.end_layer();
-    return writer_.finish(tree_.index(), "{}");
+    return finish("{}");
   }
 
   ContentId pack_tar(const fs::path& tar) {
     add_layer(stream_of(tar), "", "");
-    return writer_.finish(tree_.index(), "{}");
+    return finish("{}");
   }
 
  private:
+  ContentId finish(const std::string& config) {
+    tree_.make_etc_a_folder();
+    return writer_.finish(tree_.index(), config);
+  }
+
   void add_layer(Stream stored, const std::string& stored_digest, const std::string& plain_digest) {
     DigestCheck as_stored(stored_digest, std::move(stored));
     const auto unpacker = Unpacker::of_compressed(as_stored.stream());

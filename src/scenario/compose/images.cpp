@@ -39,10 +39,12 @@ void Images::translate(Service& service, KeyRules& rules) {
                        {text_node(source, "from", found.origin.path), text_node(source, "name", found.origin.name)}));
 }
 
-Images::Opened Images::find(const Wish& wish, const Field& service, const Field& source, KeyRules& rules) const {
+Images::Opened Images::find(const Wish& wish, const Field& service, const Field& source, KeyRules& rules) {
   const auto found = source.blame([&] {
-    return folder_.empty() ? std::nullopt
-                           : rootfs::find_image(std::filesystem::absolute(folder_), wish.first, wish.second);
+    if (!catalog_ && !folder_.empty()) {
+      catalog_.emplace(std::filesystem::absolute(folder_));
+    }
+    return catalog_ ? catalog_->find(wish.first, wish.second) : std::nullopt;
   });
   if (!found) {
     fail_for_lack_of(wish.first, service);
@@ -76,10 +78,10 @@ void Images::fail_for_lack_of(const std::string& name, const Field& service) con
                                    build ? "docker compose build " + service.key() : "docker pull " + name,
                                    ((folder_.empty() ? "images" : folder_) / file).string(), name);
   const Field place = service.find("image") ? service.require("image") : *build;
-  if (folder_.empty()) {
+  if (!catalog_) {
     place.fail(fmt::format("the image '{}' needs a folder to be found in. {}, and give --images images", name, advice));
   }
-  std::vector<std::string> names = rootfs::names_in(folder_);
+  std::vector<std::string> names = catalog_->names();
   if (names.size() > kMostListed) {
     names[kMostListed - 1] = fmt::format("and {} more", names.size() - kMostListed + 1);
     names.resize(kMostListed);

@@ -23,11 +23,12 @@ class Images {
   using Wish = std::pair<std::string, int>;  // A name, and a level of x86-64.
   using Opened = std::pair<rootfs::FoundImage, std::shared_ptr<const rootfs::Image>>;
 
-  [[nodiscard]] Opened find(const Wish& wish, const Field& service, const Field& source, KeyRules& rules) const;
+  [[nodiscard]] Opened find(const Wish& wish, const Field& service, const Field& source, KeyRules& rules);
   [[noreturn]] void fail_for_lack_of(const std::string& name, const Field& service) const;
 
   std::filesystem::path folder_;
   std::string project_;
+  std::optional<rootfs::Catalog> catalog_;  // Once an image has been sought there.
   std::map<Wish, Opened> found_;
 };
 

@@ -13,22 +13,23 @@ namespace simclock::scenario::compose {
 namespace {
 
 // Empty if there is no check.
-std::vector<std::string> command_of_test(std::vector<std::string> test) {
+std::vector<std::string> command_of_test(const std::vector<std::string>& test, const rootfs::Config& image) {
   if (test.empty() || test.front() == "NONE") {
     return {};
   }
   if ((test.front() != "CMD" && test.front() != "CMD-SHELL") || test.size() == 1) {
     throw InputError("a test that is a list is NONE, or else CMD or CMD-SHELL and a command");
   }
-  if (test.front() == "CMD") {
-    return {test.begin() + 1, test.end()};
+  std::vector<std::string> command;
+  if (test.front() == "CMD-SHELL") {
+    command = image.shell.empty() ? std::vector<std::string>{"/bin/sh", "-c"} : image.shell;
   }
-  test.front() = "-c";
-  test.insert(test.begin(), "/bin/sh");
-  return test;
+  command.insert(command.end(), test.begin() + 1, test.end());
+  return command;
 }
 
-void translate_health(Service& service, const rootfs::Config::Health& of_image, KeyRules& rules) {
+void translate_health(Service& service, const rootfs::Config& image, KeyRules& rules) {
+  const rootfs::Config::Health& of_image = image.health;
   const auto own = service.field.find("healthcheck");
   const auto find = [&](const char* key) { return own ? own->find(key) : std::nullopt; };
   if (own) {
@@ -39,7 +40,7 @@ void translate_health(Service& service, const rootfs::Config::Health& of_image, 
     test = given->is_list() ? read_words(*given) : std::vector<std::string>{"CMD-SHELL", given->text()};
   }
   const Field source = find("test").value_or(service.field.find("image").value_or(service.field));
-  const auto command = source.blame([&] { return command_of_test(test.empty() ? of_image.test : test); });
+  const auto command = source.blame([&] { return command_of_test(test.empty() ? of_image.test : test, image); });
   if (command.empty() || (own && own->boolean_or("disable", false)) || own_key(service.field, "ready")) {
     return;
   }
@@ -155,7 +156,7 @@ class Dependencies {
 }  // namespace
 
 void translate_supervision(Service& service, KeyRules& rules) {
-  translate_health(service, service.image ? service.image->config().health : rootfs::Config::Health{}, rules);
+  translate_health(service, service.image ? service.image->config() : rootfs::Config{}, rules);
   translate_restart(service, rules);
   service.add(text_node(service.field, "expect", "warn"));
 }

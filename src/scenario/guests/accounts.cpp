@@ -71,11 +71,13 @@ const Accounts::Line* Accounts::find(const std::vector<Line>& lines, std::string
 
 User Accounts::user(std::string_view written) const {
   const size_t colon = written.find(':');
-  const std::string_view name = written.substr(0, colon);
+  // To Docker, either part may be left empty, as `${UID}:${GID}` is if the shell does not export those.
+  const std::string_view name = has_image_ && colon == 0 ? "0" : written.substr(0, colon);
+  const bool has_group = colon != std::string_view::npos && !(has_image_ && colon + 1 == written.size());
   const Line* line = find(users_, name, "user");
   User user{line != nullptr ? line->id : *as_id(name),
             line != nullptr ? as_id(line->fields[kOwnGroup]).value_or(0) : 0};
-  if (colon != std::string_view::npos) {
+  if (has_group) {
     user.gid = group(written.substr(colon + 1));
   } else if (line != nullptr) {
     for (const Line& group : groups_) {

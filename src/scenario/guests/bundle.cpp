@@ -144,6 +144,8 @@ void Bundle::add_tree(const fs::path& source, const fs::path& name, Links links)
     for (const fs::path& entry : in_order) {
       if (links == Links::kKeep && fs::is_symlink(entry)) {
         add_link(entry, name / entry.filename());
+      } else if (std::error_code unreadable; fs::is_socket(entry, unreadable)) {
+        continue;  // Nothing in the guest would listen on it.
       } else if (!InputLog::is_output(entry) &&
                  !(fs::is_symlink(entry) ? lies_in_agents_runs(entry) : is_agents_runs(entry))) {
         add_tree(entry, name / entry.filename(), links);

@@ -3,12 +3,14 @@
 import mmap
 import os
 import shutil
+import subprocess
 import tarfile
 import tempfile
 from pathlib import Path
 
 import pytest
 
+from support.harness import SIMCLOCK
 from support.images import busybox_layer, convert, file, make_layout, unpack
 from support.layouts import FULL_NAME, OCI, REFERENCE, Layout
 
@@ -125,3 +127,27 @@ def test_the_whole_platform_chooses_among_builds(simclock, is_nested):
     assert word_of(simclock, scenario_of(layout.path)) == "v1"
     for level in "v2", "v3":
         assert word_of(simclock, project("app", platform=f"linux/amd64/{level}"), images="images") == level
+
+
+def test_there_may_be_more_images_than_descriptors(simclock):
+    layout = Layout(simclock.folder / "all")
+    words = [str(number) for number in range(48)]
+    layout.list(*(layout.saying(word) | {"annotations": {REFERENCE: word}} for word in words))
+    guests = {f"s{word}": {"image": f"all:{word}", "run": "cat /word"} for word in words}
+    scenario = simclock.scenario_file({"duration": "5s", "guests": guests})
+    subprocess.run(["prlimit", "--nofile=40:", SIMCLOCK, "check", scenario], check=True)
+
+
+def test_an_archive_is_not_read_again_for_each_other_image(simclock):
+    (simclock.folder / "images").mkdir()
+    for name in ("one", "two", "unused"):
+        layout = Layout(simclock.folder / name)
+        with tarfile.open(simclock.folder / f"images/{name}.tar.gz", "w:gz", compresslevel=1) as archive:
+            archive.add(layout.list(layout.saying(name)), ".")
+
+    def opens_of_the_unused(*images):
+        check = [SIMCLOCK, "check", simclock.scenario_file(project(*images)), "--images", simclock.folder / "images"]
+        done = subprocess.run(["strace", "-e", "trace=openat", *check], capture_output=True, text=True, check=True)
+        return done.stderr.count("unused.tar.gz")
+
+    assert opens_of_the_unused("one", "two") == opens_of_the_unused("one") > 0
