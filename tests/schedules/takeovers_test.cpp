@@ -139,9 +139,15 @@ TEST(Takeovers, NeedNoHostMoreAfterACoordinatorHasLostItsMajority) {
     schedule.guests.intervals = 40;
     schedule.guests.time_for_interval = 600ms;
     Command& run = schedule.run();
+    // Later, another host may have workers too, to rehearse the loss of these.
+    HostId runner = 0;
+    schedule.run_until([&] {
+      runner = schedule.has_workers(0) ? 0 : schedule.has_workers(1) ? 1 : 2;
+      return schedule.has_workers(runner);
+    });
     await_saving(schedule, 3);
     for (HostId host = 0; host < 3; ++host) {
-      schedule.has_workers(host) ? void() : schedule.cut(run.machine, *schedule.hosts[host]);
+      host == runner ? void() : schedule.cut(run.machine, *schedule.hosts[host]);
     }
     schedule.finish(run);
     EXPECT_EQ(schedule.ledger().electorates.back().size(), 3U);
