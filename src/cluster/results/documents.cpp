@@ -175,9 +175,10 @@ std::string to_json_text(const Document& document, int indent) {
     }
     if (document.state_folder.empty()) {
       json.erase("state_folder");
+    } else {
+      json["state_asked_in"] = document.begun_in;
     }
-    if (document.begun_in == 0 ||
-        (document.ended && document.state_folder.empty() && earlier_ids_of(document).empty())) {
+    if (document.begun_in == 0 || (document.ended && earlier_ids_of(document).empty())) {
       json.erase("begun_in");
     }
     if (document.study_mark.empty()) {
@@ -223,7 +224,7 @@ Document from_json_text(const std::string& text, const std::string& file) {
     const auto json = nlohmann::json::parse(text);
     auto document = json.template get<Document>();
     if constexpr (std::is_same_v<Document, Summary>) {
-      document.begun_in = json.value("state_asked_in", document.begun_in);  // Its name up to 0.17.0.
+      document.begun_in = json.value("state_asked_in", document.begun_in);
       add_what_earlier_releases_left_out(document);
     }
     return document;

@@ -194,6 +194,7 @@ def test_a_resumed_save_that_ends_too_early_fails(simclock):
 
 def test_a_resumed_save_makes_its_folder(simclock):
     run = interrupted_save(simclock, "3s")
+    assert run.summary["state_folder"] and run.summary["state_asked_in"]
     simclock("resume", run.dir)
     later = simclock.run({"duration": "9s", "guests": {"c": shell("sleep 4")}}, **{"from": "state"})
     assert "time 0" not in later.said and "state_folder" not in run.summary
