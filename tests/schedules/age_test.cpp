@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/file_descriptor.h"
+#include "cluster/agent/rereading.h"
 #include "cluster/detached/detaching.h"
 #include "cluster/detached/freeing.h"
 #include "cluster/detached/warden.h"
@@ -156,6 +157,41 @@ TEST(Age, TheFolderRefillsAVolumeWhoseCopiesAreAllLost) {
     schedule.guests.time_for_interval = 1ms;
     schedule.expect_saved_to_the_end(schedule.resume(&run.machine));
     schedule.expect_saved_to_the_end(schedule.collect());
+    schedule.expect_no_repairs();
+  });
+}
+
+// Nobody would ask for it again, so its logs would go uncounted.
+TEST(Age, AVolumeThatIsMadeAgainDuringACheckDoesNotCountWithoutItsLogs) {
+  for_each_seed(1, [](uint64_t) {
+    Schedule schedule(2, 2);
+    last_long(schedule);
+    Command& run = schedule.run();
+    for (HostId turn = 0; schedule.ledger().shelf.volumes.empty(); ++turn) {
+      ASSERT_LT(turn, 20U);
+      schedule.inflict(Fault::kWorkerDies, turn % 2);
+      await_saving(schedule, 2);
+      schedule.run_for(1s);
+    }
+    schedule.guests.time_for_interval = 1ms;
+    schedule.expect_saved_to_the_end(run);
+    const Ledger ledger = schedule.ledger();
+    const Volume& volume = ledger.shelf.volumes.front();
+    schedule.finish(schedule.start_command(schedule.hosts[1], [&](const Invocation&) {
+      const std::filesystem::path folder = Audit::run_folder();
+      std::filesystem::rename(folder / volume.file.name, folder / "aside");
+      bool is_back = false;
+      const auto put_back = [&] {
+        std::exchange(is_back, true) ? void() : std::filesystem::rename(folder / "aside", folder / volume.file.name);
+      };
+      const CopyCheck request{.logs = ledger.logs_on_hosts(), .has_ended = true, .volumes = {volume.file}};
+      const SoundCopies sound = check_copies(request, folder, put_back);
+      EXPECT_TRUE(is_back);
+      for (const StoredFile& log : ledger.logs_in(volume)) {
+        EXPECT_TRUE(sound.names.contains(log.name) || !sound.names.contains(volume.file.name)) << log.name;
+      }
+      return Summary{};
+    }));
   });
 }
 
@@ -552,6 +588,7 @@ TEST(Age, CollectCountsNoCopyOnASilentHostOfARunAtRest) {
     Command& with = schedule.collect(&run.machine);
     EXPECT_EQ(schedule.finish(with).copies, 2U);
     EXPECT_FALSE(with.has_said("could not be asked"));
+    schedule.expect_no_repairs();
   });
 }
 

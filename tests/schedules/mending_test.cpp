@@ -148,6 +148,24 @@ TEST(Mending, AnotherHostMakesTheCopyIfOneHasNoRoom) {
   });
 }
 
+TEST(Mending, ASourceThatHangsIsWaitedForOnlyOnce) {
+  for_each_seed(2, [](uint64_t) {
+    Schedule schedule(2, 2);
+    schedule.expect_saved_to_the_end(schedule.run());
+    ASSERT_GE(final_files_on(schedule, 1).size() + files_on(schedule, 1, "records").size(), 4U);
+    schedule.remove(1, "files/");
+    schedule.remove(1, "records/");
+    Command& collect = schedule.collect();
+    while (files_on(schedule, 1, "records").empty()) {
+      ASSERT_TRUE(collect.is_alive());
+      schedule.world.scheduler.wait(&schedule.hosts[1]->disk.writes, schedule.world.scheduler.now + 1s);
+    }
+    schedule.pause(*schedule.agents[0], 1h);
+    EXPECT_TRUE(schedule.run_until([&] { return !collect.is_alive(); }, 12s));
+    EXPECT_EQ(collect.summary.copies, 1U);
+  });
+}
+
 TEST(Mending, AFileThatTheDiskRefusesDoesNotHoldUpTheOthers) {
   for_each_seed(2, [](uint64_t) {
     Schedule schedule(2, 2);

@@ -252,4 +252,10 @@ void Schedule::expect_saved_to_the_end(Command& command) {
   EXPECT_TRUE(!command.summary.ended || audit.saved_until() == guests.end()) << "the end is not saved";
 }
 
+void Schedule::expect_no_repairs() const {
+  for (const Command& command : commands) {
+    EXPECT_FALSE(command.has_said("has been made again on")) << "the command on " << command.machine.name;
+  }
+}
+
 }  // namespace simclock::schedules

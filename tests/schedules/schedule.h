@@ -91,6 +91,8 @@ class Schedule final : private Wiretap {
   const Summary& finish(Command& command);
   void expect_completed(Command& command);
   void expect_saved_to_the_end(Command& command);
+  // `collect` and `attach` make an ended run's missing copies, and so would hide the bug that left them out.
+  void expect_no_repairs() const;
 
   // Each fault may last for a moment, for longer than the timeout, or for good.
   void inflict(Fault fault, HostId host);

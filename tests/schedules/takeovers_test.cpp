@@ -51,6 +51,7 @@ TEST(Takeovers, KeepTheSettingsThatAHostHasMissed) {
     Command& attached = attach(schedule);
     schedule.expect_saved_to_the_end(attached);
     EXPECT_EQ(attached.summary.copies, 3U);
+    schedule.expect_no_repairs();
     EXPECT_EQ(schedule.ledger().charter.settings.stuck_timeout, 7min);
   });
 }

@@ -44,8 +44,9 @@ class Mending {
       on_progress_();
       on_chunk(chunk);
     };
-    return remote_.read(source, request, take, {});
+    return !silent_.contains(source) && remote_.read(source, request, take, {});
   } catch (const NetworkError&) {
+    silent_.insert(source);
     return false;
   }
 
@@ -83,8 +84,11 @@ class Mending {
     sent.borrow({*id}, strong_ids, store_.folder().parent_path(), stored_strong_ids);
     const auto is_received_from = [&](HostId source) {
       sent.receive(*id, strong_ids, [&](const OnData& on_data) {
-        read(source, {.name = wanted.file.name, .length = id->size, .omits_zeros = true},
-             [&](ByteView chunk) { take_placed_chunk(chunk, on_data); });
+        read(source, {.name = wanted.file.name, .length = id->size, .omits_zeros = true}, [&](ByteView chunk) {
+          // Its length does not tell what it takes, since it may have holes.
+          demand_room(RoomFor::kSpare, store_.folder(), chunk.size());
+          take_placed_chunk(chunk, on_data);
+        });
       });
       return sent.holds(*id);
     };
@@ -131,6 +135,7 @@ class Mending {
   // A coordinator may call, and begin on the same file, while this thread waits for a host or the disk.
   FileStore store_;
   RemoteFiles remote_;
+  Hosts silent_;  // Each would be waited for again with every file.
 };
 
 }  // namespace

@@ -72,6 +72,10 @@ SoundCopies check_copies(const CopyCheck& request, const std::filesystem::path& 
   check(kSetupFile, [&](const auto&) {
     return request.has_ended ? reread_setup(folder) : stored_setup_checksum(folder).has_value();
   });
+  // First, or one that is made again meanwhile would count without its logs.
+  for (const StoredFile& volume : request.has_ended ? request.volumes : std::vector<StoredFile>{}) {
+    check(volume.name, [&](const auto&) { return FileStore(folder).holds_with_parity(volume, on_progress); });
+  }
   for (const StoredFile& log : request.logs) {
     const auto is_at = [&](const FilePlace& place) {
       StreamHash checksum;
@@ -89,9 +93,6 @@ SoundCopies check_copies(const CopyCheck& request, const std::filesystem::path& 
       return (request.has_ended ? FileStore(folder).holds_with_parity(log, on_progress) : is_at({log.name})) ||
              std::ranges::any_of(places_in_volumes(folder, log.name, log.length), is_at);
     });
-  }
-  for (const StoredFile& volume : request.has_ended ? request.volumes : std::vector<StoredFile>{}) {
-    check(volume.name, [&](const auto&) { return FileStore(folder).holds_with_parity(volume, on_progress); });
   }
   for (const ContentId& id : request.sent) {
     check(sent_file_name(id), [&](const auto&) {

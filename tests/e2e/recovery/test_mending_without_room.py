@@ -1,5 +1,6 @@
-"""A host must mend the last copy of a log, and its disk has no room for the mended one."""
+"""A host must mend a file, and its disk has no room for the mended one."""
 
+import os
 import shutil
 
 from support.harness import wait_for
@@ -25,3 +26,16 @@ def test_a_repair_that_has_no_room_to_mend_a_log_hangs_nothing(simclock, make_ri
     assert "host1: its disk has no room" in rig.resume(run.dir).wait(1).summary["reason"]
     rig.mend()
     assert rig.resume(run.dir).wait().digest == simclock.run(SCENARIO, hosts=2).digest
+
+
+def test_a_new_copy_of_a_sent_file_leaves_the_disk_its_reserve(simclock, make_rig):
+    (simclock.folder / "data").write_bytes(os.urandom(10 << 20))
+    rig = make_rig(2)
+    run = rig.start({"duration": "1s", "guests": {"g": {"files": ["data"], "run": "true"}}}).wait()
+    [copy] = folder_of(rig, 1, run).glob("sent/*")
+    copy.unlink()
+    rig.resize_disk(1, shutil.disk_usage(rig.data(1)).used + (30 << 20))
+    assert rig.collect(run.dir).wait().summary["copies"] == 1 and not list(copy.parent.iterdir())
+    rig.free_disk(1)
+    simclock.expects_repairs = True
+    assert rig.collect(run.dir).wait().summary["copies"] == 2
