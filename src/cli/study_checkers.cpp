@@ -148,7 +148,8 @@ void StudyCheckers::note_watched_files() const {
     names += file.substr(file.starts_with(within) ? within.size() : 0) + '\0';  // The scenario may move.
   }
   if (names != cluster::read_if_there(folder_ / study::kWatchedFile)) {
-    write_file_durably(folder_ / study::kWatchedFile, as_view(names));
+    // Some may lie in folders that are closed to other users.
+    write_file_durably_with_mode(folder_ / study::kWatchedFile, as_view(names), 0600);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/folders.h"
 #include "scenario/document/document.h"
 #include "scenario/document/input_file.h"
 #include "scenario/limits.h"
@@ -35,7 +36,8 @@ ClusterFile load_cluster_file(const std::filesystem::path& file) {
 
   ClusterFile cluster;
   const Field key_file = root.require("key_file");
-  cluster.key_file = path_beside(file, key_file.text());
+  // A study writes it down, and the folder that the command was given in may go.
+  cluster.key_file = without_dots(path_beside(file, key_file.text()));
   key_file.blame([&] { return read_input_file(cluster.key_file); });
 
   if (const auto copies = root.find("copies")) {

@@ -7,6 +7,7 @@ import shutil
 import pytest
 
 from support.images import busybox_layer, tar_of
+from support.local_cluster import start_cluster
 from support.printing import shell
 from support.tables import rows_of
 
@@ -202,12 +203,27 @@ def test_resume_makes_the_missing_copies_of_a_completed_run(make_rig, lost):
     assert rig.collect(study.dir.with_name("again"), run=folder.name).wait().stdout("g") == "word\n"
 
 
+def test_a_run_that_is_past_mending_keeps_no_other_from_its_copies(make_rig):
+    rig = make_rig(2)
+    study = rig.start({"duration": "1s", "guests": {"g": shell("date > left")}}, seeds="1..2", host_timeout="1s").wait()
+    rig.kill_agent(1)
+    first, second = (rig.collect(study.dir / name).wait() for name in ("seed-1", "seed-2"))
+    assert second.summary["copies"] == 1
+    for host in rig.hosts:
+        shutil.rmtree(rig.data(host) / "runs" / first.summary["run"])
+    assert "copies of 1 more of the runs were not tried" in rig.resume(study.dir, cluster=None).wait().said
+    rig.start_agent(1)
+    assert "seed 1 cannot be made" in rig.resume(study.dir, cluster=None).wait().said
+    assert second.summary["copies"] == 2
+
+
 def test_a_checker_may_be_mended_by_removing_a_file(simclock):
     scenario = judged_by(simclock, "test ! -e rule")
     scenario.with_name("rule").touch()
     study = simclock.run(scenario, seeds="1", status=1)
     scenario.with_name("rule").unlink()
     simclock("resume", study.dir)
+    assert (study.dir / ".watched-files").stat().st_mode & 0o077 == 0
 
 
 def test_neither_an_earlier_removal_nor_a_scratch_file_excuses_a_failure(simclock):
@@ -237,3 +253,16 @@ def test_a_study_needs_no_folder_that_it_was_only_begun_in(simclock, monkeypatch
     simclock("resume", study)
     box.write_bytes(b"")
     assert "box.tar has changed" in simclock("resume", study, status=2).stderr
+
+
+def test_a_studys_runs_find_their_key_without_the_folder_that_it_was_begun_in(simclock, monkeypatch):
+    cluster = start_cluster(simclock, simclock.folder, 2)
+    cluster.write_text(cluster.read_text().replace(f"{simclock.folder}/key", "key"))
+    file = simclock.scenario_file({"duration": "1s", "guests": {"g": shell("true")}})
+    (desk := simclock.folder / "desk").mkdir()
+    with monkeypatch.context() as at_desk:
+        at_desk.setattr(simclock, "folder", desk)
+        simclock("run", file, cluster=f"../{cluster.name}", seeds="1", out="../study")
+    shutil.rmtree(desk)
+    simclock("collect", "study/seed-1")
+    simclock("discard", "study", yes=True)
