@@ -55,6 +55,7 @@ def simclock(tmp_path):
     yield tool
     tool.end_all()
     assert not tool.unexplained_recoveries()
+    assert not tool.unexpected_repairs()
 
 
 @pytest.fixture

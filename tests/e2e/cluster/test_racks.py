@@ -153,6 +153,7 @@ def test_collect_finds_that_a_third_copy_has_gone(simclock):
     run = simclock.run(TICKERS, hosts=3, copies=3, cores=1)
     log = next(run.dir.glob("agents/host2/runs/*/records/*-host0.log"))
     log.unlink()
+    simclock.expects_repairs = True
     assert "made again on host2" in simclock("collect", run.dir).stderr
     assert run.summary["copies"] == 3
     log.unlink()

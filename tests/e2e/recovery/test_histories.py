@@ -280,6 +280,7 @@ def test_hosts_that_were_not_there_at_the_start_do_not_begin_a_run_again(simcloc
     assert "no majority" in rig.resume(simclock.fresh_path("new"), cluster=with_one_voter, **words).wait(1).said
     again = rig.resume(simclock.fresh_path("new"), cluster=rig.cluster_file(strangers), **words)
     assert "no majority" in again.wait(1).said
+    simclock.expects_repairs = True
     assert rig.collect(simclock.fresh_path("new"), run=words["run"]).wait().digest == first.digest
 
 

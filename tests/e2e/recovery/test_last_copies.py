@@ -212,6 +212,7 @@ def test_the_last_copy_of_a_large_file_is_mended_for_collect(simclock, make_rig,
     (copy,) = folder_of(rig, 0, run).glob("sent/*")
     for at in 0, 6_600_000, len(contents) - 60_000:
         zero(copy, at, 60_000)
+    simclock.expects_repairs = True
     again = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait()
     assert (again.files("a") / "data").read_bytes() == contents
 
@@ -242,6 +243,7 @@ def test_a_large_files_parity_is_made_again_while_the_file_is_sound(simclock, ma
     rig.kill_agent(1)
     (simclock.folder / "data").unlink()
     rot(*folder_of(rig, 0, run).glob("sent/*"), 100)
+    simclock.expects_repairs = True
     assert rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait(None).status == 0
 
 

@@ -204,6 +204,7 @@ def test_collect_reads_the_logs_of_a_host_that_cannot_read_its_vote(simclock, ma
     run = rig.start(talkers(1)).wait()
     shutil.rmtree(folder_of(rig, 0, run) / "records")
     fault = DiskFault(simclock).restart_agent(rig, 1).begin("read", "*/vote", errno.EIO)
+    simclock.expects_repairs = True
     again = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait()
     assert fault.has_struck and again.digest == run.digest
 
@@ -219,6 +220,7 @@ def test_collect_counts_no_copy_that_has_rotted(simclock, pattern):
     damaged[100] ^= 1
     file.unlink()  # Local agents may share it.
     file.write_bytes(damaged)
+    simclock.expects_repairs = True
     assert "has been made again on host1" in simclock("collect", run.dir).stderr
     assert run.summary["copies"] == 2 and file.read_bytes() == sound
     file.unlink()
@@ -262,6 +264,7 @@ def test_one_silence_of_the_only_host_with_the_sent_files_loses_none(simclock, m
     shutil.rmtree(tables)
     shutil.rmtree(folder_of(rig, 1, run) / "sent")
     fault = DiskFault(simclock).restart_agent(rig, 0).begin("read", "*/sent/*", times=1)
+    simclock.expects_repairs = True
     again = rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait()
     assert fault.has_struck and again.everything_guests_left() == run.everything_guests_left()
 

@@ -113,6 +113,7 @@ def test_a_last_setup_that_cannot_be_read_is_mended(simclock, make_rig):
     run = rig.start(talkers(1)).wait()
     rig.kill_agent(1)
     disk = DiskFault(simclock).restart_agent(rig, 0).begin("read", f"*/{run.summary['run']}/setup", errno.EIO)
+    simclock.expects_repairs = True
     assert rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait().digest == run.digest
     assert disk.has_struck
 
@@ -125,6 +126,7 @@ def test_a_last_copy_with_two_bad_blocks_in_a_column_is_mended(simclock):
     rot(logs[1], 100)
     rot(logs[1], 100 + (64 << 10))
     shutil.rmtree(run.dir / "records")
+    simclock.expects_repairs = True
     simclock("collect", run.dir)
     assert digest in simclock("verify", run.dir).stdout
 
@@ -135,6 +137,7 @@ def test_a_copy_with_another_logs_frames_is_not_read_beside_a_sound_one(simclock
     digest = run.digest
     shutil.copy(other, copies[damaged])
     parity_of(copies[damaged]).unlink()
+    simclock.expects_repairs = True
     simclock("collect", run.dir)
     assert digest in simclock("verify", run.dir).stdout
 
@@ -164,6 +167,7 @@ def test_parity_that_a_power_cut_took_is_made_again(simclock, make_rig):
     rig.kill_agent(1)
     for log in logs:
         rot(log, 100)
+    simclock.expects_repairs = True
     assert rig.collect(simclock.fresh_path("results"), run=run.summary["run"]).wait().digest == run.digest
 
 

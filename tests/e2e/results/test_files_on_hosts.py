@@ -372,6 +372,7 @@ def test_collect_counts_the_copies_of_files_and_mends_the_folder_from_them(simcl
     packs = {file: file.read_bytes() for file in live_glob(tmp_path, "data0/runs/*/files/*/pack-*")}
     for file in packs:
         spoil(file)
+    simclock.expects_repairs = True
     assert "has been made again on host0" in simclock("collect", run.dir).stderr
     assert run.summary["copies"] == 2 and {file: file.read_bytes() for file in packs} == packs
     assert (run.files("db0") / "data").read_bytes() == random_data("db0", MIB)

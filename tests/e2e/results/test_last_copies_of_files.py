@@ -227,6 +227,7 @@ def test_a_copy_with_bytes_past_its_end_does_not_count_and_is_made_again(simcloc
     rig = make_rig(2)
     run = rig.start(SCENARIO, host_timeout="60s").wait()
     cut_ends(final_files(rig, 1), -4096)
+    simclock.expects_repairs = True
     if verb == "collect":
         assert "has been made again on host1" in rig.collect(run.dir).wait().said
     else:

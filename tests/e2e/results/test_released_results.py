@@ -178,6 +178,7 @@ def test_logs_of_this_release_that_hold_no_ledger_are_not_taken_for_old_ones(sim
 
 def test_a_large_file_that_was_left_on_a_host_can_be_collected(simclock, tmp_path):
     """Only host1's copy is kept."""
+    simclock.expects_repairs = True
     folder = shutil.copytree(RELEASED / "format-1-agents-3/uncollected/large-file", tmp_path / "large-file")
     digest = json.loads((folder / "summary.json").read_text())["digest"]
     simclock("collect", folder)

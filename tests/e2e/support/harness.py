@@ -27,6 +27,7 @@ SIMCLOCK = BUILD / "bin" / "simclock"
 PATIENCE = 300
 # No fault of a host, and no load on this machine, explains a recovery with such a cause.
 OWN_FAULT = re.compile("internal error|the replayed workers|killed by SIG(ABRT|SEGV|BUS|ILL|FPE)")
+REPAIR = re.compile("a copy of .* has been made again on .*")
 
 
 def wait_for(condition, what, patience=PATIENCE):
@@ -99,6 +100,7 @@ class Run:
         if folder is not None:
             tool.results.add(Path(tool.folder, folder))
         self._log = tool.fresh_path("log")
+        tool.logs.append(self._log)
         with self._log.open("wb") as log:
             self.process = tool.spawn(words, wrapper, stdout=log, stderr=subprocess.STDOUT)
 
@@ -196,11 +198,15 @@ class Simclock:
         self._processes = []
         self.results = set()
         self.expects_own_faults = False  # For a test that spoils a worker from within.
+        self.expects_repairs = False  # For a test that leaves an ended run's lost or damaged copies to `collect`.
+        self.logs = []
+        self._errors = []
 
     def __call__(self, *words, status=0, **options):
         """Runs any command to its end, and checks its exit status unless `status` is None."""
         command = [SIMCLOCK, *map(str, words), *flags(options)]
         done = subprocess.run(command, cwd=self.folder, capture_output=True, text=True, timeout=PATIENCE)
+        self._errors.append(done.stderr)
         assert status in (None, done.returncode), f"exit status {done.returncode}:\n{done.stdout}{done.stderr}"
         return done
 
@@ -276,3 +282,8 @@ class Simclock:
                     if (folder / name).is_file():
                         causes += [each["cause"] for each in json.loads((folder / name).read_text())["recoveries"]]
         return list(filter(OWN_FAULT.search, causes))
+
+    def unexpected_repairs(self):
+        """`collect` makes missing copies before it counts them, and so would hide the bug that left them out."""
+        said = self._errors + [log.read_text(errors="replace") for log in self.logs if log.exists()]
+        return [] if self.expects_repairs else REPAIR.findall("\n".join(said))

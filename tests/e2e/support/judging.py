@@ -32,6 +32,7 @@ def collect_without_a_host(trial, done, reference):
     """Whatever the remaining disks hold, `collect` must find."""
     rig = trial.rig
     rig.stop_watching()
+    rig.tool.expects_repairs = True  # The fault may have struck after the end.
     trial.mend_everything()
     rig.kill_agent(trial.random.choice(trial.unhurt))
     reach = rig.library.reach(set().union(*map(rig.synced, rig.agents)))
