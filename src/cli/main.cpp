@@ -7,6 +7,7 @@
 #include <csignal>
 #include <span>
 
+#include "base/cause.h"
 #include "base/error.h"
 #include "base/secrets.h"
 #include "cli/commands.h"
@@ -135,7 +136,7 @@ int run_command(int argc, char** argv) {
 }
 
 int complain(const std::exception& error, int status) {
-  fmt::print(stderr, "simclock: {}\n", records::harmless(error.what()));
+  fmt::print(stderr, "simclock: {}\n", records::harmless(cause_in(error)));
   return status;
 }
 

@@ -13,17 +13,21 @@ SCENARIO = {
 CAUSES = {"threads": "it cannot start another thread", "descriptors": "Too many open files"}
 
 
+def start_agent(simclock, key, log, kind, first, **keywords):
+    library = BUILD / "tests/checker/libshortage.so"
+    assert library.exists()
+    simclock("keygen", key)
+    words = ["agent", *flags(dict(listen="127.0.0.1:0", data=simclock.fresh_path("data"), key_file=key))]
+    wrapper = ["env", f"LD_PRELOAD={library}", f"SHORTAGE={kind} {first} {10**9}", f"SHORTAGE_LOG={log}"]
+    return simclock.spawn(words, wrapper, stdout=subprocess.PIPE, **keywords)
+
+
 class ShortAgent:
     """From `begin` on, its call number `first` for one of these fails, and so do all later ones."""
 
     def __init__(self, simclock, kind, first):
         self._log, key = simclock.fresh_path("shortage"), simclock.fresh_path("key")
-        library = BUILD / "tests/checker/libshortage.so"
-        assert library.exists()
-        simclock("keygen", key)
-        words = ["agent", *flags(dict(listen="127.0.0.1:0", data=simclock.fresh_path("data"), key_file=key))]
-        wrapper = ["env", f"LD_PRELOAD={library}", f"SHORTAGE={kind} {first} {10**9}", f"SHORTAGE_LOG={self._log}"]
-        self.process = simclock.spawn(words, wrapper, stdout=subprocess.PIPE)
+        self.process = start_agent(simclock, key, self._log, kind, first)
         address = self.process.stdout.readline().split()[-1].decode()
         self.cluster = simclock.scenario_file({"key_file": str(key), "hosts": [address]})
         # It has then started all the threads that it keeps.
@@ -56,3 +60,12 @@ def test_it_does_not_abort_if_it_has_no_thread_for_a_drain(simclock):
     agent.process.terminate()
     assert agent.process.wait(timeout=60) in (0, 1)
     agent.end()
+
+
+@pytest.mark.parametrize("first", [0, 1, 2])
+def test_it_names_what_it_lacks_if_it_cannot_start(simclock, first):
+    log = simclock.fresh_path("shortage")
+    log.touch()
+    agent = start_agent(simclock, simclock.fresh_path("key"), log, "threads", first, stderr=subprocess.PIPE)
+    _, said = agent.communicate(timeout=60)
+    assert agent.returncode == 1 and CAUSES["threads"] in said.decode()
