@@ -76,6 +76,11 @@ def repeats_are_equal(evidence):
     for (guest, interval), (first, *repeats) in evidence.versions.items():
         if any((Counter(it.packets), it.outputs) != (Counter(first.packets), first.outputs) for it in repeats):
             yield f"interval {interval} of {evidence.names[guest]} was recorded in two different ways"
+    if abridged := evidence.library.hashes(are_abridged=True):
+        whole = evidence.library.hashes(are_abridged=False)
+        for (guest, interval), repeats in abridged.items():
+            if any(repeat not in whole[guest, interval] for repeat in repeats):
+                yield f"interval {interval} of {evidence.names[guest]} was abridged, and no whole record is like it"
 
 
 def requests_are_served_once(evidence):

@@ -3,7 +3,7 @@
 import struct
 from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
-from itertools import accumulate
+from itertools import accumulate, groupby
 
 import xxhash
 import zstandard
@@ -16,6 +16,7 @@ COLUMNS = """directory hashes runs flow_low flow_high new_flows outcomes sizes g
 slots new_skeletons surprises ids sequences acks windows clocks echoes checksums tails
 outputs output_text grants port_numbers port_packets port_bytes port_queues port_drops files""".split()
 USAGE_COLUMNS = 14
+ABRIDGED_VERSION = 13
 FATES = "queue_full loss link_down no_route partition guest_off guest_paused ttl_expired sender_off"
 DROPS = dict(enumerate(FATES.split(), 2))
 
@@ -75,6 +76,7 @@ class Segment:
         sizes = [(body.number(), body.number()) for _ in range(len(COLUMNS) + USAGE_COLUMNS * (self.version >= 6))]
         self._columns = {name: (plain, body.take(stored)) for name, (plain, stored) in zip(COLUMNS, sizes)}
         self.guests = read_guests(self.column("directory"))
+        self.is_abridged = self.version == ABRIDGED_VERSION
 
     def column(self, name):
         plain, data = self._columns[name]
@@ -231,12 +233,21 @@ class Library:
         reach = defaultdict(int)
         for segment in sorted(self.readable(held), key=lambda segment: segment.start):
             for guest in segment.guests:
-                if segment.start <= reach[guest] < segment.until:
+                if not segment.is_abridged and segment.start <= reach[guest] < segment.until:
                     reach[guest] = segment.until
         return reach
 
+    def hashes(self, are_abridged):
+        """For each (guest, interval), what its blocks add to the digest, in each such segment that has them."""
+        versions = defaultdict(list)
+        for segment in self.readable(self.segments):
+            for section in segment.directory().sections if segment.is_abridged == are_abridged else ():
+                for guest, blocks in groupby(section.blocks, key=lambda block: block[0]):
+                    versions[guest, section.interval].append([word for _, word, _ in blocks])
+        return versions
+
     def chapters(self, with_packets):
-        """Every version of each (guest, interval): after a recovery there are several."""
+        """Every version of each (guest, interval): after a recovery there are several, unless they are abridged."""
         versions, after = defaultdict(list), {0: ({}, [])}
         for segment in self.readable(self.segments):
             histories, open_records = after[segment.previous]
@@ -247,7 +258,7 @@ class Library:
                 "outputs": read_outputs(segment),
                 "grants": read_grants(segment),
             }
-            for interval, counts, _, kept in sections:
+            for interval, counts, _, kept in () if segment.is_abridged else sections:
                 open_records += [("kept", guest, [change]) for guest, change in kept.items() if any(change)]
                 for (kind, reader), count in zip(readers.items(), counts):
                     if with_packets or kind == "outputs":

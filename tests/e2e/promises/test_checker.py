@@ -13,6 +13,7 @@ from checker.timing import UDP
 from checker.topology import Topology
 from checker.verdict import CHECKS, violations
 from support.harness import ROOT, Simclock, wait_for
+from support.recovering import until
 from support.watched_rig import WITNESS, WITNESS_PROGRAM
 
 SHORT = dict(set=WITNESS_PROGRAM, duration="1s")
@@ -347,6 +348,23 @@ def test_a_host_that_never_syncs_and_a_process_that_stays_are_caught(watched_rig
     evidence.leftovers = wait_for(rig.strangers, "the stray process")
     stray.kill()
     assert violations(evidence).keys() == {"saved_survives_any_one_host", "no_process_is_left"}
+
+
+def test_an_abridged_repeat_breaks_no_promise_and_counts_as_no_copy(simclock):
+    loud = "guests.hoard={at: hub, cpu: free, expect: any, run: [sh, -c, 'head -c 12M /dev/urandom >&2']}"
+    with simclock.held_at(0.8):
+        options = dict(hosts=3, cores=1, checkpoint_every="1h", host_timeout="1h", disk="50MB")
+        run = simclock.start(WITNESS, set=[WITNESS_PROGRAM, loud], duration="1s", **options)
+        until(run, lambda line: line["saved_until_ns"] >= 5 * INTERVAL)
+        run.process.kill()
+        run.wait(status=None)
+    evidence = evidence_of(simclock.start_resume(run.dir).wait().dir)
+    assert any(segment.is_abridged for segment in evidence.library.segments.values())
+    assert violations(evidence) == {}
+    for first in [*run.dir.glob("agents/host*/runs/*/records/000001-*"), *run.dir.glob("records/e1-*.tape")]:
+        first.unlink()
+    lacking = {"saved_survives_any_one_host", "results_hold_what_is_saved", "repeats_are_equal"}
+    assert lacking <= violations(evidence_of(run.dir)).keys()
 
 
 def test_the_command(sound, results):
