@@ -59,8 +59,7 @@ class Recorder {
 
   // Where the open segment must end, if it is abridged.
   [[nodiscard]] std::optional<Instant> abridged_until() const;
-  // Only the open segment may still be abridged.
-  void stop_abridging();
+  void stop_abridging_at(Instant interval);
 
   // How much waits for the next segment.
   [[nodiscard]] size_t pending_bytes() const;

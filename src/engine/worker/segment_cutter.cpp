@@ -29,6 +29,14 @@ void SegmentCutter::begin(Instant end) {
   entered_ = interval_ < end;
 }
 
+void SegmentCutter::move_to(Instant interval) {
+  if (const auto until = recorder_.abridged_until(); until && *until <= interval) {
+    interval_ = *until;
+    cut();
+  }
+  interval_ = std::max(interval_, interval);
+}
+
 void SegmentCutter::record_interval(Instant end) {
   const Doing doing(Task::kRecords);
   const LoggedStep step(Step::Kind::kRecords);
@@ -37,10 +45,7 @@ void SegmentCutter::record_interval(Instant end) {
   forwarder_.record_samples(recorder_, interval_);
   recorder_.close_interval(interval_);
   date_sightings();
-  interval_ += records::kInterval;
-  if (recorder_.abridged_until() == interval_) {
-    cut();
-  }
+  move_to(interval_end());
 }
 
 void SegmentCutter::close_interval(Instant end) {
@@ -81,18 +86,12 @@ std::vector<WrittenPack> SegmentCutter::finish(Instant end, const std::filesyste
     record_interval(end);
     cut_if_large();
   }
-  if (const auto until = recorder_.abridged_until(); until && *until <= interval_start(end)) {
-    interval_ = *until;
-    cut();
-  }
-  interval_ = std::max(interval_, interval_start(end));
+  move_to(interval_start(end));
   forwarder_.sample_all_ports(end);
   record_interval(end);
   // No earlier epoch need have come as far as the guests' files.
-  if (recorder_.abridged_until()) {
-    recorder_.stop_abridging();
-    cut();
-  }
+  recorder_.stop_abridging_at(interval_);
+  move_to(interval_);
   FileSaver files(scratch, worker_, [this](const records::FileStep& step) {
     recorder_.file_step(step);
     cut_if_large();

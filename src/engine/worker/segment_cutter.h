@@ -23,7 +23,7 @@ class SegmentCutter {
   // A round is about to start at `start`, which is not past must_stop_at().
   void enter(Instant start) {
     if (!entered_) {
-      interval_ = std::max(interval_, interval_start(start));
+      move_to(interval_start(start));
       entered_ = true;
     }
   }
@@ -38,6 +38,8 @@ class SegmentCutter {
   std::vector<WrittenPack> finish(Instant end, const std::filesystem::path& scratch);
 
  private:
+  // All intervals before that one are closed or empty. Only this moves the clock on to another interval.
+  void move_to(Instant interval);
   void record_interval(Instant end);
   void date_sightings();
 

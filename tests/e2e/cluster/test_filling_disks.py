@@ -1,9 +1,13 @@
 """A disk that fills while the others have room."""
 
+import json
 import re
 import subprocess
 
+import pytest
+
 from support.harness import PROGRAMS, wait_for
+from support.recovering import until
 from support.lost_copies import stopped_at_a_checkpoint
 from support.tickers import TICKERS, check_result
 
@@ -66,6 +70,20 @@ def test_records_that_are_repeated_take_no_further_room(simclock, make_rig):
         assert each.digest == plain.digest
         assert (each.dir / "guests/g/stdout").read_bytes() == (plain.dir / "guests/g/stdout").read_bytes()
         each.verify()
+
+
+@pytest.mark.parametrize("ending", ["sleep 4", "true"], ids=["goes on", "ends"])
+def test_an_abridged_repeat_keeps_what_follows_an_idle_time_across_its_end(simclock, ending):
+    script = f"head -c 12M /dev/urandom >&2; sleep 3; echo awake; {ending}"
+    scenario = {"duration": "9s", "guests": {"g": {"run": ["sh", "-c", script], "cpu": "free"}}}
+    with simclock.held_at(2):
+        run = simclock.start(scenario, hosts=2, cores=1, disk="50MB", checkpoint_every="1h", host_timeout="1h")
+        until(run, lambda line: line["saved_until_ns"] == 2e9).process.kill()
+        run.wait(status=None)
+    resumed = simclock.start_resume(run.dir).wait()
+    assert json.loads((run.dir / "records/manifest.json").read_text())["tapes"][-1]["abridged_until_ns"] == 2e9
+    assert resumed.stdout("g") == "awake\n" and resumed.digest == simclock.run(scenario).digest
+    resumed.verify()
 
 
 def test_a_lost_hosts_records_are_not_logged_again_on_full_disks(simclock, make_rig):
