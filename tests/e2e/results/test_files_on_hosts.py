@@ -376,6 +376,12 @@ def test_collect_counts_the_copies_of_files_and_mends_the_folder_from_them(simcl
     assert "has been made again on host0" in simclock("collect", run.dir).stderr
     assert run.summary["copies"] == 2 and {file: file.read_bytes() for file in packs} == packs
     assert (run.files("db0") / "data").read_bytes() == random_data("db0", MIB)
+    for file in packs:
+        # No new copy can take its place.
+        file.unlink()
+        (file / "in-the-way").mkdir(parents=True)
+    assert "only host1 still has a copy of files/" in simclock("collect", run.dir).stderr
+    assert run.summary["copies"] == 1
 
 
 def test_resume_fetches_the_files_that_no_host_could_give(simclock, tmp_path):
