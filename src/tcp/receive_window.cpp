@@ -48,8 +48,8 @@ void ReceiveWindow::start(uint32_t offered, const Options& options, const Terms&
   ramp_ = std::min(offered, std::max(half, 3U * segment_size_) - segment_size_);
   most_read_ = std::clamp(10U * segment_size_, 1U, std::max(ramp_, 1U));
   // A peer puts no more than half of a window in a segment, and smaller segments cost more memory.
-  is_below_a_segment_ = offered > kDefaultSegmentSize && offered < segment_size_ && segment_size_ <= kUsualSize;
-  segment_size_ = is_below_a_segment_ ? offered / 2 : segment_size_;
+  is_below_two_segments_ = offered > kDefaultSegmentSize && offered < 2U * segment_size_ && segment_size_ < kLargestMtu;
+  segment_size_ = is_below_two_segments_ ? offered / 2 : segment_size_;
   apply(options);
 }
 
@@ -85,7 +85,7 @@ void ReceiveWindow::make_room_for(uint64_t payload, const Options& options) {
     buffer_size_ = std::max<uint64_t>(buffer_size_, std::min<uint64_t>(wanted, kMaxBuffer));
   }
   capacity_ =
-      std::max<uint32_t>(buffer_size_ * payload_share() / kWholeShare, is_below_a_segment_ ? 0 : buffer_size_ / 2);
+      std::max<uint32_t>(buffer_size_ * payload_share() / kWholeShare, is_below_two_segments_ ? 0 : buffer_size_ / 2);
   limit_ = clamped(std::min(capacity_, uint32_t{UINT16_MAX} << scale_), options);
   ramp_ = std::min(ramp_, limit_);
 }

@@ -65,7 +65,7 @@ class ReceiveWindow {
   uint32_t last_echo_ = 0;
   uint16_t segment_size_ = kDefaultSegmentSize;
   uint8_t scale_ = 0;
-  bool is_below_a_segment_ = false;  // The first window was.
+  bool is_below_two_segments_ = false;  // The first window was.
 };
 
 }  // namespace simclock::tcp
