@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from support.open_bugs import beside_linux, output_of
 from support.python_guests import python
 
 SCRIPT = """
@@ -49,3 +50,12 @@ def test_errors_come_in_the_same_order(simclock, vm_kernel, tmp_path, user):
     ours, theirs = (json.loads(run.stdout(kind)) for kind in guests)
     assert theirs["unlink /fixed/file"] == "EROFS"
     assert {call: (ours[call], error) for call, error in theirs.items() if ours[call] != error} == {}
+
+
+@beside_linux("a name's length and the right to make a device are checked first")
+@pytest.mark.parametrize("call", ["os.unlink('/fixed/' + 'x' * 300)", "os.mknod('/fixed/null', 0o20600, 259)"])
+def test_a_long_name_or_a_device_is_refused_as_read_only(simclock, vm_kernel, tmp_path, kind, call):
+    (tmp_path / "fixed").mkdir()
+    script = f"try: {call}\nexcept OSError as error: print(errno.errorcode[error.errno])"
+    mounts = {"/fixed": {"from": str(tmp_path / "fixed"), "read_only": True}}
+    assert output_of(simclock, {"kind": kind, "user": "1000", "run": python(script), "mounts": mounts}) == "EROFS"

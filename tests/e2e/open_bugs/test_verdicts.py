@@ -42,3 +42,32 @@ def test_a_wrapped_server_that_exits_before_it_listens_is_down(simclock):
     with on_the_way():
         found = finding(simclock, checked({"server": server, "c": shell("true")}))
     assert not found.startswith("passed")
+
+
+LISTENER = """
+import os, signal, socket, time
+signal.signal(signal.SIGQUIT, lambda *_: None)
+listener = socket.create_server(("", int(os.environ["PORT"])))
+time.sleep(int(os.environ["LASTS"]))
+os._exit(1)
+"""
+
+
+@open_bug("a program may take any time to leave, and goes by its arguments alone")
+@pytest.mark.parametrize(
+    "script, events",
+    [
+        (
+            "PORT=8000 LASTS=5 %s & echo $! >pid; sleep 99",
+            [{"at": "1s", "exec": "server", "command": "sh -c 'kill -QUIT $(cat pid)'"}],
+        ),
+        ("PORT=8000 LASTS=1 %s; PORT=8001 LASTS=99 %s", []),
+    ],
+    ids=["long after a signal", "before another with its arguments"],
+)
+def test_a_wrapped_servers_failure_is_not_excused_by_chance(simclock, script, events):
+    script = script.replace("%s", '/usr/bin/python3 -BS -c "$0"')
+    server = {"run": ["sh", "-c", script, LISTENER], "expect": "running"}
+    with on_the_way():
+        found = finding(simclock, checked({"server": server, "c": shell("true")}, *events))
+    assert not found.startswith("passed")
