@@ -308,7 +308,8 @@ void Services::on_child_death(size_t process, const ChildDeath& child) {
   follow_programs(process, [&](ServersPrograms& programs) {
     programs.on_death(child, is_crash && !service.signals_from_others[fatal_signal(child.status)]);
   });
-  if (words && may_be_checked()) {
+  // A program may leave by raising the same signal again.
+  if (words && may_be_checked() && (!is_crash || fatal_signal(child.status) == child.sent_away_by)) {
     init_.note(events::PartingNote{static_cast<uint32_t>(process), words.mapped()}.text());
   } else if ((child.sent_away_by != 0 || is_crash) && !std::exchange(service.has_lost_a_child, true)) {
     note_stage(process, Stage::kChildKilled);

@@ -459,6 +459,8 @@ def test_a_done_line_does_not_vouch_for_a_child_that_was_lost_before_it(simclock
 PARTINGS = {
     "reports through a pipe": ("echo over; exit", " | tee log", True),
     "reports in pieces, at length": ("seq 3000; printf ov; echo er; echo bye; exit", " | cat", True),
+    "reports, and raises the signal": ("echo over; trap - TERM; kill $$", " | cat", True),
+    "reports, and aborts": ("echo over; kill -ABRT $$", " | sed d; echo over", False),
     "says something else": ("echo not over; exit", " | cat; echo over", False),
     "never ends its line": ("printf over; exit", " | cat; echo; echo over", False),
     "reports on stderr": ("echo over >&2; exit", " 2>&1 >/dev/null | cat >&2", False),
