@@ -14,11 +14,13 @@ from support.tickers import TICKERS, check_result, checkpointed
 
 # Each host's copies are half way round the list, so neither side has any of the other's files.
 NEAR, FAR = [0, 2], [1, 3]
+# On a busy machine, guests could otherwise leave one side for speed.
+ONE_ON_EACH = {**TICKERS, "guests": {"a": {**TICKERS["guests"]["a"], "host": "{{index}}"}}}
 
 
 def test_one_half_goes_on_with_the_files_of_the_other_if_the_coordinator_reaches_both(simclock, make_rig):
     rig = make_rig(4)
-    with checkpointed(rig, host_timeout="2s") as run:
+    with checkpointed(rig, ONE_ON_EACH, host_timeout="2s") as run:
         rig.split(NEAR, FAR)
     check_result(simclock, run)
     assert run.summary["recoveries"][-1]["resumed_from_ns"] == 2e9
@@ -29,7 +31,7 @@ def test_one_half_goes_on_with_the_files_of_the_other_if_the_coordinator_reaches
 
 def test_a_half_that_lacks_files_goes_on_when_the_other_returns(simclock, make_rig):
     rig = make_rig(4)
-    with checkpointed(rig, host_timeout="3s") as run:
+    with checkpointed(rig, ONE_ON_EACH, host_timeout="3s") as run:
         rig.split([*NEAR, *DESKS], FAR)
         wait_for(lambda: all(f"lost host{host}" in run.said for host in FAR), "the far side to be left out")
         rig.heal()
@@ -38,7 +40,7 @@ def test_a_half_that_lacks_files_goes_on_when_the_other_returns(simclock, make_r
 
 def test_a_half_that_lacks_files_for_long_fails_and_is_resumed(simclock, make_rig):
     rig = make_rig(4)
-    with checkpointed(rig, host_timeout="1s") as run:
+    with checkpointed(rig, ONE_ON_EACH, host_timeout="1s") as run:
         rig.split([*NEAR, *DESKS], FAR)
         assert "both copies of" in run.wait(status=1).summary["reason"]
     run.verify()

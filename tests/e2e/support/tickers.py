@@ -9,9 +9,9 @@ TICKERS = {"duration": "4s", "guests": {"a": {"count": 4, **TICKER}}}
 
 
 @contextlib.contextmanager
-def checkpointed(rig, **options):
+def checkpointed(rig, scenario=TICKERS, **options):
     with rig.tool.held_at(2):
-        run = rig.start(TICKERS, checkpoint_every="100ms", **options)
+        run = rig.start(scenario, checkpoint_every="100ms", **options)
         wait_for(lambda: run.status is not None or any(line["checkpoint_ns"] == 2e9 for line in run.progress), "it")
         assert run.status is None, run.said
         yield run
