@@ -93,10 +93,17 @@ Inventory FileStore::final_files() const {
 // Btrfs shows what has been written only once it is on the disk, so a run can pass the reserve there.
 bool FileStore::is_filled_by_others() const {
   constexpr uint64_t kSmallPart = 4;
-  const uint64_t passing = passing_bytes();  // First, since what has filled the disk may be on its way out.
+  constexpr uint64_t kOverheadPart = 8;  // The file system may need this much of what it offers for itself.
+  // The run's files come first, since what has filled the disk may be on its way out.
+  if (passing_bytes() > kDiskReserve || disk_space(folder_).free_bytes >= kLeastDiskToVote) {
+    return false;
+  }
+  const uint64_t held = bytes_held_in(folder_);
+  settle_removals();
   const DiskSpace disk = disk_space(folder_);
-  return disk.free_bytes < kLeastDiskToVote && passing <= kDiskReserve &&
-         bytes_held_in(folder_) <= std::max(kDiskReserve, disk.size_bytes / kSmallPart);
+  const uint64_t offered = first_offered_bytes_;
+  return disk.free_bytes < kLeastDiskToVote && (held <= std::max(kDiskReserve, disk.size_bytes / kSmallPart) ||
+                                                held + std::max(kDiskReserve, offered / kOverheadPart) < offered);
 }
 
 // Btrfs and XFS free room in the background. A failure only leaves it so.
@@ -330,6 +337,9 @@ void FileStore::detach(const std::string& name) const {
 }
 
 void FileStore::begin_epoch(Epoch epoch) {
+  if (first_offered_bytes_ == 0) {
+    first_offered_bytes_ = disk_space(folder_).free_bytes + bytes_held_in(folder_);
+  }
   const std::scoped_lock lock(mutex_);
   // The log that a rehearsal of this epoch began goes on as it is. A host that returns to the epoch has fallen behind.
   const std::string prefix = fs::path(kLogsFolder) / epoch.name();

@@ -43,7 +43,8 @@ class FileStore {
   [[nodiscard]] Inventory inventory() const;
   [[nodiscard]] Inventory final_files() const;
 
-  // The disk has no room for a vote, the run has little of it, and the end of the epoch would free little.
+  // The disk has no room for a vote, and the end of the epoch would free little. The run has little of the disk, or
+  // clearly less than it was first offered.
   [[nodiscard]] bool is_filled_by_others() const;
   // If the disk is nearly full, waits until it shows the room of what has been removed.
   void settle_removals() const;
@@ -127,7 +128,8 @@ class FileStore {
   std::mutex mutex_;
   std::map<std::string, Checked> checked_;
   std::set<std::string> copies_;
-  std::string growing_;  // How the names of this epoch's logs begin.
+  std::string growing_;                            // How the names of this epoch's logs begin.
+  std::atomic<uint64_t> first_offered_bytes_ = 0;  // What was free or the run's, at the first epoch that this saw.
   std::atomic<uint64_t> being_freed_ = 0;
   std::atomic<bool> guards_pieces_ = false;
 };

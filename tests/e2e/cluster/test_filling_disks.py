@@ -124,3 +124,47 @@ def test_full_disks_are_not_said_to_have_lost_the_run(simclock, make_rig):
 
     rig.mend()
     check_result(simclock, rig.resume(run.dir))
+
+
+def filled_by_another_program(rig, host):
+    """Returns the file that takes the room."""
+    hog = rig.data(host).parent / "hog"
+    subprocess.run(["dd", "if=/dev/zero", f"of={hog}", "bs=1M"], capture_output=True)
+    return hog
+
+
+def talkative(memory):
+    script = f"""if True:
+        import os, time
+        held = os.urandom({memory} << 20)
+        for mebibytes in 40, 3:
+            for _ in range(mebibytes):
+                os.write(1, os.urandom(1 << 20))
+            time.sleep(6)"""
+    return {"duration": "20s", "guests": {"g": {"run": ["/usr/bin/python3", "-c", script], "cpu": "free"}}}
+
+
+def test_a_detached_run_waits_while_another_program_fills_disks_that_it_has_much_of(simclock, make_rig):
+    rig = make_rig(3)
+    for host in rig.hosts:
+        rig.resize_disk(host, "150m")
+    with simclock.held_at(5):
+        started = rig.start(talkative(0), detach=True, checkpoint_every="1h", host_timeout="20s").wait()
+        attached = until(rig.command("attach", started.dir, started.dir), lambda line: line["saved_until_ns"] == 5e9)
+        hogs = [filled_by_another_program(rig, host) for host in (0, 1)]
+    wait_for(lambda: attached.status is not None or "waiting for hosts" in attached.said, "the run to wait")
+    for hog in hogs:
+        hog.unlink()
+    assert attached.wait().digest == simclock.run(talkative(0)).digest
+
+
+def test_a_disk_that_another_program_fills_is_not_worth_the_checkpoint(simclock, make_rig):
+    rig = make_rig(2)
+    for host in rig.hosts:
+        rig.resize_disk(host, "200m")
+    with simclock.held_at(5):
+        run = rig.start(talkative(30), checkpoint_every="300ms", host_timeout="1h")
+        until(run, lambda line: line["checkpoint_ns"] == 5e9)
+        filled_by_another_program(rig, 1)
+    assert run.wait().digest == simclock.run(talkative(30)).digest
+    assert min(recovery["resumed_from_ns"] for recovery in run.summary["recoveries"]) >= 5e9

@@ -11,7 +11,7 @@ import time
 import pytest
 
 from support.disk_faults import DiskFault
-from support.harness import PROGRAMS, SIMCLOCK, Run, flags, live_glob, live_packs, wait_for
+from support.harness import PROGRAMS, SIMCLOCK, Run, bytes_in, flags, live_glob, live_packs, wait_for
 from support.recovering import run_to, until
 from support.rig import DESKS, PORT
 from support.small_programs import compile_c
@@ -278,6 +278,21 @@ def test_a_disk_that_shows_late_that_the_run_has_filled_it_is_short_of_room(make
     rig = with_quota(make_rig(1), "40m", is_late=True)
     run = rig.start(scenario, checkpoint_every="1h", host_timeout="1h").wait(status=1, timeout=100)
     assert "does not fit" in run.summary["reason"] and states(run) == ["member"]
+
+
+def test_a_disk_that_still_seems_full_of_a_log_that_was_cut_back_keeps_its_host(simclock, make_rig):
+    scenario = {"duration": "99s", "guests": {"g": {"run": TALKER.format(60), "cpu": "free"}}}
+    rig = with_quota(make_rig(1), "40m", is_late=True)
+    with simclock.held_at(7):
+        run = rig.start(scenario, checkpoint_every="1h", host_timeout="1h")
+        wait_for(lambda: bytes_in(run.dir.glob("guests/g/stdout")) > 5 << 20, "some of the log to be committed")
+        run.process.send_signal(signal.SIGSTOP)
+    wait_for(lambda: shutil.disk_usage(rig.data(0)).free == 0, "the disk to fill")
+    with simclock.held_at(0):
+        run.process.send_signal(signal.SIGCONT)
+        wait_for(lambda: shutil.disk_usage(rig.data(0)).free > 16 << 20, "the log to be cut back")
+    wait_for(lambda: run.status is not None or "lost host0" in run.said, "the end")
+    assert "lost host0" not in run.said and "does not fit" in run.summary["reason"]
 
 
 def test_a_checkpoint_gives_way_to_records_on_a_disk_that_frees_room_late(simclock, make_rig, hoarders):
