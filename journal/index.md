@@ -56,6 +56,7 @@ This page is written by tools/index-journal.
 - [What it costs to write files and leave them](decisions/cluster/the-cost-of-leaving-files.md)
 - [The drill](decisions/cluster/the-drill.md)
 - [The ledger as the only truth about a run](decisions/cluster/the-ledger-as-the-only-truth.md)
+- [How the storm goes on past a run's end](decisions/cluster/the-storm-past-the-end.md)
 - [One storm for every fault and command](decisions/cluster/the-storm.md)
 - [Three old doubts about the cluster](decisions/cluster/three-old-doubts.md)
 - [Twins of inputs](decisions/cluster/twins-of-inputs.md)
@@ -258,6 +259,7 @@ This page is written by tools/index-journal.
 - [A detached run's only host forked it from a restored disk](bugs/cluster/bug-a-detached-runs-only-host-forked-it.md)
 - [A detached run that saves a state never ended](bugs/cluster/bug-a-detached-save-never-ended.md)
 - [A disk from when a run had one host forked it](bugs/cluster/bug-a-disk-of-a-one-host-run-forked-it.md)
+- [A documented key of the summary was renamed](bugs/cluster/bug-a-documented-key-of-the-summary-was-renamed.md)
 - [A drain that overlapped the loss of a rack took the majority](bugs/cluster/bug-a-drain-beside-a-silent-rack-took-the-majority.md)
 - [A drain of a drained host's old address drained nothing](bugs/cluster/bug-a-drain-by-address-drained-nothing.md)
 - [A drain of the coordinator called the run over](bugs/cluster/bug-a-drain-of-the-coordinator-called-the-run-over.md)
@@ -315,6 +317,7 @@ This page is written by tools/index-journal.
 - [A run that was refused stayed on its hosts](bugs/cluster/bug-a-refused-run-stayed-on-its-hosts.md)
 - [A replay that was rehearsed gave two checkpoints one number](bugs/cluster/bug-a-rehearsed-replay-reused-a-checkpoints-number.md)
 - [A repair copied part of a growing log, and its keeper was left out](bugs/cluster/bug-a-repair-copied-a-growing-log.md)
+- [A repair waited for a hung source with every file](bugs/cluster/bug-a-repair-waited-for-a-hung-source-with-every-file.md)
 - [A repeat from time 0 removed the only way on](bugs/cluster/bug-a-repeat-removed-the-only-way-on.md)
 - [A container's restart kept additions to /etc/hosts](bugs/cluster/bug-a-restart-kept-additions-to-hosts.md)
 - [A restarted coordinator drained itself for ever](bugs/cluster/bug-a-restarted-coordinator-drained-itself-for-ever.md)
@@ -346,9 +349,11 @@ This page is written by tools/index-journal.
 - [A swap with a drained host lost an address](bugs/cluster/bug-a-swap-with-a-drained-host-lost-an-address.md)
 - [A swapped host that missed the takeover stayed lost](bugs/cluster/bug-a-swapped-host-that-missed-the-takeover-stayed-lost.md)
 - [A takeover forgot the settings, and the hosts' names and roles](bugs/cluster/bug-a-takeover-forgot-the-settings.md)
+- [A volume counted without its logs](bugs/cluster/bug-a-volume-counted-without-its-logs.md)
 - [A detached run that only had to wait was ended](bugs/cluster/bug-a-waiting-run-was-ended.md)
 - [A wiped host's copy still counted](bugs/cluster/bug-a-wiped-hosts-copy-still-counted.md)
 - [Records that were never saved bound the epochs after them](bugs/cluster/bug-abandoned-ending-becomes-the-result.md)
+- [An abridged repeat leapt past its end, and lost records that were called saved](bugs/cluster/bug-abridged-repeat-leapt-past-its-end.md)
 - [`hosts add` of a host behind a firewall never returned](bugs/cluster/bug-adding-a-cut-off-host-never-returned.md)
 - [An agent aborted when it was short of threads](bugs/cluster/bug-agent-aborted-when-short-of-threads.md)
 - [An agent aborted when a real-time signal killed its worker](bugs/cluster/bug-agent-aborts-on-a-real-time-signal.md)
@@ -356,6 +361,7 @@ This page is written by tools/index-journal.
 - [A local agent made a moved results folder again](bugs/cluster/bug-agent-made-a-moved-folder-again.md)
 - [`hosts add` took a host that no other could call](bugs/cluster/bug-an-added-host-was-probed-one-way.md)
 - [An addition at a drained host's address forgot that host](bugs/cluster/bug-an-addition-forgot-a-drained-disk.md)
+- [An agent that had too few threads to start named no cause](bugs/cluster/bug-an-agent-that-could-not-start-named-no-cause.md)
 - [An archive took the id of another history, and a copy of one was refused](bugs/cluster/bug-an-archive-took-the-id-of-another-history.md)
 - [Nothing copied an ended run's logs again after an upgrade](bugs/cluster/bug-an-ended-runs-logs-were-never-copied-again.md)
 - [Ctrl-C waited for a whole replay](bugs/cluster/bug-an-interrupt-waited-for-a-replay.md)
@@ -379,6 +385,8 @@ This page is written by tools/index-journal.
 - [`collect` called a detached run that had failed "interrupted"](bugs/cluster/bug-collect-called-a-failed-run-interrupted.md)
 - [`collect` called saved what one clerk proved](bugs/cluster/bug-collect-called-saved-what-one-clerk-proved.md)
 - [`collect` called a lone host's unsaved records lost](bugs/cluster/bug-collect-calls-a-lone-hosts-unsaved-records-lost.md)
+- [`collect` could hide missing copies from the tests](bugs/cluster/bug-collect-could-hide-missing-copies-from-tests.md)
+- [`collect` counted a copy that was not synced](bugs/cluster/bug-collect-counted-an-unsynced-copy.md)
 - [`collect` counted copies that had rotted](bugs/cluster/bug-collect-counted-rotten-copies.md)
 - [`collect` called records gone that lay on hosts with another key](bugs/cluster/bug-collect-did-not-name-refusing-hosts.md)
 - [A `collect` that failed midway left a guest with part of its files](bugs/cluster/bug-collect-leaves-half-the-files.md)
@@ -407,6 +415,7 @@ This page is written by tools/index-journal.
 - [`discard` never gave up an added member](bugs/cluster/bug-discard-never-gave-up-an-added-member.md)
 - [`discard` waited for a host that was gone for good](bugs/cluster/bug-discard-waited-for-a-host-that-was-gone-for-good.md)
 - [`--disk` missed a coordinator's folder and sent files](bugs/cluster/bug-disk-limit-missed-the-coordinator-and-sent-files.md)
+- [A disk that another program had filled was taken for the run's doing, and the other way round](bugs/cluster/bug-disk-that-others-filled-was-taken-for-the-runs-doing.md)
 - [A host that was told twice to hold wrote its checkpoint twice](bugs/cluster/bug-doubled-hold-rewrote-a-checkpoint.md)
 - [Code that could not be rewritten got the host's answers](bugs/cluster/bug-doubtful-code-saw-the-host.md)
 - [An endless walk over scattered pages is called stuck late](bugs/cluster/bug-endless-scattered-walk-is-called-stuck-late.md)
@@ -417,6 +426,7 @@ This page is written by tools/index-journal.
 - [A failed `resume` left a false `copies`, and a killed one its folders](bugs/cluster/bug-failed-resumes-left-claims-and-folders.md)
 - [Four seeds of the storm failed](bugs/cluster/bug-four-seeds-of-the-storm-still-fail.md)
 - [Frequent checkpoints put off a move for ever](bugs/cluster/bug-frequent-checkpoints-put-off-a-move.md)
+- [Full disks were said to have lost the run](bugs/cluster/bug-full-disks-were-said-to-have-lost-the-run.md)
 - [Generated code under `cpu: free` got the host's random numbers](bugs/cluster/bug-generated-code-saw-the-host.md)
 - [Guests were moved for speed as their run ended](bugs/cluster/bug-guests-moved-for-speed-as-the-run-ended.md)
 - [Guests stayed on the spares](bugs/cluster/bug-guests-stayed-on-spares.md)
@@ -481,6 +491,7 @@ This page is written by tools/index-journal.
 - [After two hosts swapped addresses, `resume` swapped their racks](bugs/cluster/bug-resume-swapped-racks-back.md)
 - [`resume` of a `--save` gave status 0 with no state](bugs/cluster/bug-resumed-save-gave-status-0.md)
 - [A host that returned to a lone one gave up its checkpoint before it had the newer one](bugs/cluster/bug-returning-host-pruned-before-copying.md)
+- [Room that was freed late failed a run](bugs/cluster/bug-room-that-was-freed-late-failed-a-run.md)
 - [A rotten pack failed a run on two hosts, though the other copy was sound](bugs/cluster/bug-rotten-pack-of-two-hosts.md)
 - [Ordinary settings of a host failed a run, or went unseen](bugs/cluster/bug-settings-of-a-host-failed-a-run.md)
 - [Code in a shared mapping of a file got the host's answers](bugs/cluster/bug-shared-code-of-a-file-saw-the-host.md)
@@ -504,6 +515,7 @@ This page is written by tools/index-journal.
 - [The storm's audit blamed `attach` for output that a power loss had taken](bugs/cluster/bug-the-audit-blamed-attach-for-a-power-loss.md)
 - [The storm's audit knew a rotten file by only one of its names](bugs/cluster/bug-the-audit-knew-a-rotten-file-by-one-name.md)
 - [The mender gave up too soon, and kept spare copies](bugs/cluster/bug-the-mender-gave-up-too-soon.md)
+- [The repair of a scenario's file took a disk's reserve](bugs/cluster/bug-the-repair-of-a-sent-file-took-the-reserve.md)
 - [The seeded schedules misjudged three things](bugs/cluster/bug-the-storm-misjudged-three-things.md)
 - [With `copies: 3`, three voters saved on two disks after a cut](bugs/cluster/bug-three-voters-saved-on-two.md)
 - [Tight disks cost more speed and checkpoints than they needed](bugs/cluster/bug-tight-disks-cost-speed-and-checkpoints.md)
@@ -544,6 +556,7 @@ This page is written by tools/index-journal.
 - [A busy worker was taken for a cut link](bugs/engine/bug-busy-worker-looked-like-a-cut.md)
 - [`core_at` changed the run](bugs/engine/bug-core-at-changed-the-run.md)
 - [Fellows crawled up to their checkpoint](bugs/engine/bug-fellows-crawled-up-to-their-checkpoint.md)
+- [Hosts that were no neighbours shared no promises](bugs/engine/bug-hosts-that-were-no-neighbours-shared-no-promises.md)
 - [A host whose disk hung kept its workers after the run had left it](bugs/engine/bug-hung-disk-keeps-its-workers.md)
 - [Over 2 GiB of output between two cuts aborted the worker](bugs/engine/bug-much-output-in-one-round.md)
 - [Plans did not know guests' sizes, so runs failed with no fault](bugs/engine/bug-plans-do-not-know-guests-sizes.md)
@@ -571,6 +584,7 @@ This page is written by tools/index-journal.
 - [A full disk took new names, and fallocate forgot a size](bugs/files/bug-a-full-disk-took-new-names.md)
 - [A guest's link displaced the user's folder](bugs/files/bug-a-guests-link-displaced-the-users-folder.md)
 - [A disk that a `when` or a pick healed stayed stalled](bugs/files/bug-a-healed-disk-stayed-stalled.md)
+- [A hard link under the taker's mount failed a copy](bugs/files/bug-a-hidden-hard-link-failed-a-copy.md)
 - [A hung mount under a large file held a run's ending for good](bugs/files/bug-a-hung-mount-held-the-ending.md)
 - [A kill emptied a copied folder](bugs/files/bug-a-kill-emptied-a-copied-folder.md)
 - [A kill lost a page that ext4 had zeroed in part](bugs/files/bug-a-kill-lost-a-partly-zeroed-page.md)
@@ -865,6 +879,7 @@ This page is written by tools/index-journal.
 - [A `when` on a link made a run on five hosts up to 300 times slower](bugs/network/bug-a-cued-link-took-the-lookahead.md)
 - [A link's line in the summary hid its fault](bugs/network/bug-a-links-line-hid-its-fault.md)
 - [A small window got too many acknowledgements](bugs/network/bug-a-small-window-got-too-many-acknowledgements.md)
+- [A small window was too quick with jumbo frames](bugs/network/bug-a-small-window-ignored-jumbo-frames.md)
 - [Background traffic on a link that an event had changed differed after a restore](bugs/network/bug-background-after-a-restore.md)
 - [Background traffic queued again after a faster link, and outran its links](bugs/network/bug-background-queued-again-after-a-fast-link.md)
 - [Background traffic queued again after joined or parallel links, and after an event](bugs/network/bug-background-queued-again-after-joins-and-events.md)
@@ -999,10 +1014,13 @@ This page is written by tools/index-journal.
 - [A later pick seemed to change a state's past](bugs/scenario/bug-a-later-pick-changed-a-states-past.md)
 - [A name moved to an address that its guest did not have](bugs/scenario/bug-a-name-moved-without-its-guest.md)
 - [A Shadow host's processes with one `start_time` raced](bugs/scenario/bug-a-shadow-hosts-processes-raced.md)
+- [A socket in a sent folder refused the scenario](bugs/scenario/bug-a-socket-refused-its-whole-folder.md)
 - [A tar of a root file system was refused](bugs/scenario/bug-a-tar-of-a-root-file-system-was-refused.md)
 - [A volume's files stayed linked to the image's](bugs/scenario/bug-a-volume-stayed-linked-to-its-image.md)
 - [A name reached the wrong service, or none](bugs/scenario/bug-alias-reached-wrong-service.md)
+- [A user with an empty part was refused](bugs/scenario/bug-an-empty-part-of-a-user-was-refused.md)
 - [An event whose pick found nobody still did the rest](bugs/scenario/bug-an-empty-pick-left-the-rest-of-its-event.md)
+- [An image lost its /etc if that was a link](bugs/scenario/bug-an-images-linked-etc-was-hidden.md)
 - [An unfinished run showed parts of rows, no events, or too late an end](bugs/scenario/bug-an-unfinished-run-showed-parts-of-rows.md)
 - [Env files gave other values than in Compose](bugs/scenario/bug-compose-env-files-differed.md)
 - [The events of a Compose file lost their dollar signs](bugs/scenario/bug-compose-events-lost-their-dollars.md)
@@ -1012,6 +1030,7 @@ This page is written by tools/index-journal.
 - [Large unquoted numbers differed from Compose's](bugs/scenario/bug-compose-respelled-other-numbers.md)
 - [Damaged tars of a root file system ran](bugs/scenario/bug-damaged-tars-ran.md)
 - [`network_mode: bridge` joined the project's network](bugs/scenario/bug-dockers-bridge-was-the-default-network.md)
+- [Each image of a project unpacked every archive](bugs/scenario/bug-each-image-unpacked-every-archive.md)
 - [An event that found nothing to act on vanished, or was listed as done](bugs/scenario/bug-event-that-found-nothing-vanished.md)
 - [A throttled link and a slowed CPU outlasted their events](bugs/scenario/bug-events-outlasted-their-ends.md)
 - [A fabric's directed edges had the wrong times](bugs/scenario/bug-fabrics-edges-had-one-direction.md)
@@ -1019,8 +1038,10 @@ This page is written by tools/index-journal.
 - [`fault_seed` did not move the jitter that an event sets](bugs/scenario/bug-fault-seed-moved-no-delay.md)
 - [A GML graph with node ids of 2^31 or more was refused](bugs/scenario/bug-gml-ids-had-32-bits.md)
 - [Data called `id` renamed a GraphML node](bugs/scenario/bug-graphml-data-renamed-nodes.md)
+- [A health check did not run in the image's shell](bugs/scenario/bug-health-check-ignored-the-images-shell.md)
 - [An image with another name ran](bugs/scenario/bug-image-of-another-name-ran.md)
 - [Images, and records before a bookmark, were trusted before they were read](bugs/scenario/bug-images-and-old-records-were-trusted-unread.md)
+- [A scenario could not have more images than descriptors](bugs/scenario/bug-images-used-up-the-descriptors.md)
 - [A command that went on in an indented line was refused](bugs/scenario/bug-indented-line-was-refused.md)
 - [Ordinary input was refused, or read as something else](bugs/scenario/bug-input-was-misread.md)
 - [A resumed guest answered its kept packets before the instant's other events](bugs/scenario/bug-kept-packets-beat-an-instants-events.md)
@@ -1038,11 +1059,13 @@ This page is written by tools/index-journal.
 - [Hosts on one node of a Shadow graph got another edge's latency and loss](bugs/scenario/bug-shadow-hosts-left-their-self-loop.md)
 - [A Shadow program with a name of 244 bytes failed its run at the end](bugs/scenario/bug-shadow-output-name-too-long.md)
 - [Of two equally short paths in a Shadow graph, half of the flows took the lossy one](bugs/scenario/bug-shadow-ties-ignored-loss.md)
+- [Shadow's `exited` was met by a death from a signal](bugs/scenario/bug-shadow-took-a-signal-for-an-exit.md)
 - [Shadow's layout lacked a large output](bugs/scenario/bug-shadows-layout-lacked-large-output.md)
 - [Events of one instant were listed out of order, and drawn clock steps were refused](bugs/scenario/bug-small-faults-of-listed-and-drawn-events.md)
 - [An SBOM or a second build made a sound layout ambiguous](bugs/scenario/bug-sound-oci-index-refused.md)
 - [A rebuilt image ran as its old build](bugs/scenario/bug-stale-image-ran.md)
 - [Test commands had not met their neighbours](bugs/scenario/bug-test-commands-had-not-met-their-neighbours.md)
+- [The image's program ran in place of the one that a copy had brought](bugs/scenario/bug-the-images-program-ran-in-place-of-a-copys.md)
 - [A tiny bandwidth held a link long after its event](bugs/scenario/bug-tiny-bandwidth-outlasted-its-event.md)
 - [A shared warm-up could hold another run's link event](bugs/scenario/bug-warm-up-holds-another-runs-event.md)
 
@@ -1061,12 +1084,14 @@ This page is written by tools/index-journal.
 - [A study's logs showed guests' output to every user](bugs/study/bug-a-studys-logs-were-public.md)
 - [A study's replaced runs kept their agents from exiting with 0](bugs/study/bug-a-studys-replaced-runs-held-their-hosts.md)
 - [A study's run was called completed before it was synced](bugs/study/bug-a-studys-run-completed-before-its-sync.md)
+- [A study's runs looked for their key by way of its first folder](bugs/study/bug-a-studys-runs-looked-for-their-key-in-its-first-folder.md)
 - [A warm-up stayed for good on a host that was away](bugs/study/bug-a-warm-up-stayed-on-an-absent-host.md)
 - [A warm-up stayed on the hosts for good](bugs/study/bug-a-warm-up-stayed-on-the-hosts.md)
 - [Added runs dropped the columns of earlier ones](bugs/study/bug-added-runs-dropped-columns.md)
 - [Added runs spoke for the whole study](bugs/study/bug-added-runs-spoke-for-a-study.md)
 - [An addition to a study changed the hosts of its waiting runs](bugs/study/bug-addition-changed-the-hosts-of-waiting-runs.md)
 - [Another shell's checker spoiled a study](bugs/study/bug-another-shells-checker-spoiled-a-study.md)
+- [Anyone could read the names of the watched files](bugs/study/bug-anyone-could-read-the-names-of-watched-files.md)
 - [A checker on PATH was no input of its study](bugs/study/bug-checker-on-the-path-was-no-input.md)
 - [`discard` of a study took other runs](bugs/study/bug-discard-of-a-study-took-other-runs.md)
 - [Transfers that began on the same nanosecond still lost other segments than Linux's](bugs/study/bug-equal-starts-still-lost-other-segments.md)
@@ -1079,6 +1104,7 @@ This page is written by tools/index-journal.
 - [A long line was several for a metric, a wildcard dropped groups, and a study held on to old paths](bugs/study/bug-long-lines-wildcards-and-moved-studies.md)
 - [A moved study's unfinished run lost its checker](bugs/study/bug-moved-study-lost-its-checker.md)
 - [`null` reached guests as text, and blank values became `null`](bugs/study/bug-null-was-read-as-text.md)
+- [One lost run kept the others from their copies](bugs/study/bug-one-lost-run-kept-the-others-from-their-copies.md)
 - [A failure with pinned guests could not be repeated or shrunk](bugs/study/bug-pinned-guests-could-not-be-shrunk.md)
 - [`${PWD}` tied a study to one folder](bugs/study/bug-pwd-tied-a-study-to-one-folder.md)
 - [A refused command changed a study](bugs/study/bug-refused-command-changed-a-study.md)
@@ -1129,19 +1155,23 @@ This page is written by tools/index-journal.
 - [A check passed on a history with gaps](bugs/verdict/bug-a-check-passed-on-a-history-with-gaps.md)
 - [A child's own signal was taken for its script's](bugs/verdict/bug-a-childs-own-signal-was-taken-for-its-scripts.md)
 - [A client that was paused until its `stop` passed](bugs/verdict/bug-a-client-paused-until-its-stop-passed.md)
+- [A daemon gave up unseen](bugs/verdict/bug-a-daemon-gave-up-unseen.md)
 - [A `done` line was still in a pipe](bugs/verdict/bug-a-done-line-was-still-in-a-pipe.md)
 - [A history lay among programs](bugs/verdict/bug-a-history-lay-among-programs.md)
 - [A key deep in an archive was sent to the guests](bugs/verdict/bug-a-key-deep-in-a-sent-archive-passed.md)
 - [A later kill undid a failure](bugs/verdict/bug-a-kill-undid-a-failure.md)
 - [A reporter's child died unseen](bugs/verdict/bug-a-reporters-child-died-unseen.md)
+- [A running server counted as down](bugs/verdict/bug-a-running-server-counted-as-down.md)
 - [A server that never came up counted as heard](bugs/verdict/bug-a-server-that-never-came-up-counted.md)
 - [A server's failures were misjudged](bugs/verdict/bug-a-servers-failures-were-misjudged.md)
 - [A slow disk changed how an exit was judged](bugs/verdict/bug-a-slow-disk-changed-how-an-exit-was-judged.md)
 - [A start started nothing](bugs/verdict/bug-a-start-started-nothing.md)
 - [A VM's torn disk took a history unseen](bugs/verdict/bug-a-torn-write-cache-took-a-history.md)
+- [A VM's devices counted as written](bugs/verdict/bug-a-vms-devices-counted-as-written.md)
 - [A VM's second boot failed the run](bugs/verdict/bug-a-vms-second-boot-failed-the-run.md)
 - [A wrapper outlived its server](bugs/verdict/bug-a-wrapper-outlived-its-server.md)
 - [A wrapper passed on its script's signal](bugs/verdict/bug-a-wrapper-passed-on-its-scripts-signal.md)
+- [An earlier life vouched for an SDK](bugs/verdict/bug-an-earlier-life-vouched-for-an-sdk.md)
 - [An empty match hid a line's later numbers](bugs/verdict/bug-an-empty-match-hid-later-numbers.md)
 - [An SDK lost its variable](bugs/verdict/bug-an-sdk-lost-its-variable.md)
 - [What a kernel answered by itself left before the work on it had passed](bugs/verdict/bug-answers-left-before-their-work.md)
@@ -1175,6 +1205,7 @@ This page is written by tools/index-journal.
 - [An `Always` hid a `Sometimes` with the same message](bugs/verdict/bug-namesake-hid-a-sometimes.md)
 - [The new verdicts misjudged three cases](bugs/verdict/bug-new-verdicts-misjudged-three-cases.md)
 - [No warning told of a port that never opened](bugs/verdict/bug-no-warning-of-a-port-that-never-opened.md)
+- [Parting words excused a crash](bugs/verdict/bug-parting-words-excused-a-crash.md)
 - [Reports through a hard link were not heard](bugs/verdict/bug-reports-through-a-hard-link.md)
 - [Reports through a link were not heard](bugs/verdict/bug-reports-through-a-link-were-not-heard.md)
 - [Root kept the capabilities that it dropped](bugs/verdict/bug-root-kept-dropped-capabilities.md)
@@ -1197,7 +1228,9 @@ This page is written by tools/index-journal.
 
 - [A `corrupt` event froze a VM's programs](bugs/vm/bug-a-corrupt-event-froze-a-vm.md)
 - [A debugger in a VM could not clear a flag, and so changed the program's answer](bugs/vm/bug-a-debugger-in-a-vm-could-not-clear-a-flag.md)
+- [A folder of over 1,000 levels could not be put on a VM's further disk](bugs/vm/bug-a-deep-folder-did-not-reach-a-vms-disk.md)
 - [A VM paid nothing for a durable direct write](bugs/vm/bug-a-forced-write-paid-no-flush.md)
+- [A VM that copied large files at its boot was called stuck](bugs/vm/bug-a-long-boot-was-called-stuck.md)
 - [A new image took a VM's moved folder](bugs/vm/bug-a-new-image-took-a-moved-folder.md)
 - [A restored VM read another worker's page](bugs/vm/bug-a-restored-vm-read-another-workers-page.md)
 - [A second place hid a VM's folder from the results](bugs/vm/bug-a-second-place-hid-a-folder-from-the-results.md)
@@ -1216,6 +1249,7 @@ This page is written by tools/index-journal.
 - [A VM's script did not start on a failing disk](bugs/vm/bug-a-vms-script-did-not-start-on-a-failing-disk.md)
 - [A VM's wild pointers read the host's stack and clock](bugs/vm/bug-a-vms-wild-pointers-read-the-host.md)
 - [In a VM, a write parted a file from its hard links](bugs/vm/bug-a-vms-write-parted-hard-links.md)
+- [A folder of very many names cost a small VM all its final files](bugs/vm/bug-a-wide-folder-cost-a-vm-its-files.md)
 - [A file of an earlier VM recipe stayed in the build folder](bugs/vm/bug-an-earlier-recipes-file-stayed-in-the-build.md)
 - [A VM's export looked in the wrong folder of the overlay](bugs/vm/bug-an-export-looked-in-the-wrong-folder.md)
 - [A VM counted damage as read too soon](bugs/vm/bug-damage-counted-as-read-too-soon.md)
@@ -1236,6 +1270,7 @@ This page is written by tools/index-journal.
 - [One VM's trouble lost every guest's files](bugs/vm/bug-one-vm-lost-every-guests-files.md)
 - [Packets kept during a pause panicked a VM's kernel](bugs/vm/bug-packets-after-a-pause-panicked-a-vm.md)
 - [Root set a VM's clock back](bugs/vm/bug-root-set-a-vms-clock-back.md)
+- [A small VM's kernel panicked as it took a new image](bugs/vm/bug-small-vm-panicked-in-an-upgrade.md)
 - [A VM's urgent data was read in line, and three other options misled](bugs/vm/bug-urgent-data-was-read-in-line.md)
 - [A VM could not reach some addresses, and was not told of others](bugs/vm/bug-vm-addresses-differed.md)
 - [Each boot of a VM reset the mode and owner of its own folders](bugs/vm/bug-vm-boot-undid-a-synced-mode.md)
@@ -1257,6 +1292,7 @@ This page is written by tools/index-journal.
 - [A VM's program kept pages that it had replaced](bugs/vm/bug-vm-kept-pages-that-were-replaced.md)
 - [A VM's kernel spun for ever, waiting for a program that it had killed](bugs/vm/bug-vm-kernel-spun-for-a-killed-program.md)
 - [A VM's kernel worked for free](bugs/vm/bug-vm-kernel-worked-for-free.md)
+- [A VM killed programs while most of its memory was cache](bugs/vm/bug-vm-killed-programs-with-memory-to-spare.md)
 - [A VM that ran out of memory could kill all its programs and panic](bugs/vm/bug-vm-killed-too-many-for-memory.md)
 - [A VM's long `rep` string held off signals](bugs/vm/bug-vm-long-string-held-off-signals.md)
 - [A VM lost a synced overwrite of a file from a mount or an image](bugs/vm/bug-vm-lost-a-synced-write-to-a-given-file.md)
@@ -1282,6 +1318,7 @@ This page is written by tools/index-journal.
 - [A signal's frame in a VM overwrote the memory below a small alternate stack](bugs/vm/bug-vm-signal-frame-overflowed-its-stack.md)
 - [Signal handlers in a VM changed AVX-512 registers](bugs/vm/bug-vm-signal-handlers-changed-registers.md)
 - [Sockets' buffers stopped at 208 KiB in a VM](bugs/vm/bug-vm-socket-buffers-were-small.md)
+- [A VM started later programs in a working folder that had been replaced](bugs/vm/bug-vm-started-programs-in-the-old-folder.md)
 - [A VM that died in its replay stayed dead](bugs/vm/bug-vm-stayed-dead-after-replay.md)
 - [A VM's program left its translations at `iret`](bugs/vm/bug-vm-stopped-its-clock-after-iret.md)
 - [A VM gave an MMX instruction's x87 exception the number of SSE's](bugs/vm/bug-vm-took-mmx-for-sse.md)
