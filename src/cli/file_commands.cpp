@@ -7,14 +7,16 @@
 #include <CLI/CLI.hpp>
 #include <boost/algorithm/string.hpp>
 #include <iostream>
+#include <mutex>
 
 #include "base/deferred_signals.h"
+#include "base/disk_reserve.h"
 #include "base/error.h"
 #include "base/folder_lock.h"
 #include "base/folders.h"
-#include "base/on_exit.h"
 #include "cli/commands.h"
 #include "cli/results_links.h"
+#include "cli/staging.h"
 #include "cluster/coordinator/commands/leftovers.h"
 #include "cluster/results/results_folder.h"
 #include "records/analysis/audit/audit.h"
@@ -43,6 +45,21 @@ struct FilesOptions {
 
 std::string count_of_files(uint64_t files, uint64_t bytes) {
   return fmt::format("{} file{} ({})", files, files == 1 ? "" : "s", scenario::format_bytes(bytes));
+}
+
+// One file at a time, or each might fail for the room that the others' beginnings take.
+records::FileSupply giving_up_what_does_not_fit(records::FileSupply supply) {
+  supply.copy = [copy = std::move(supply.copy), mutex = std::make_shared<std::mutex>()](
+                    const records::WantedFile& wanted, const FileDescriptor& into) {
+    const std::scoped_lock lock(*mutex);
+    try {
+      copy(wanted, into);
+    } catch (const std::system_error& error) {
+      is_lack_of_room(error) ? void(check_call(ftruncate(into.get(), 0), "cannot empty a guest's file")) : throw;
+      throw std::runtime_error(error.code().message());
+    }
+  };
+  return supply;
 }
 
 // The files that a command line is about.
@@ -125,48 +142,46 @@ class NamedFiles {
   // Aside at first, so that no part of a file ever has its name. Returns a line for each that is not in place.
   [[nodiscard]] std::vector<std::string> unpack(const std::set<GuestId>& guests) const {
     const cluster::Summary summary = cluster::ResultsFolder(run_.folder).summary().value_or(cluster::Summary{});
-    records::FileSupply supply = cluster::fetch_from_hosts_of(options_.results, summary, options_.cluster_file);
+    const records::FileSupply supply = cluster::fetch_from_hosts_of(options_.results, summary, options_.cluster_file);
     const DeferredSignals until_tidy;
-    const fs::path aside = make_aside();
-    const OnExit tidy([&] {
-      try {
-        records::remove_tree(aside);
-      } catch (const std::runtime_error&) {
-        return;  // It only takes up room.
-      }
-    });
-    std::ranges::for_each(guests, [&](GuestId guest) { fs::create_directories(aside / place_of(guest)); });
-    records::FileUnpacker unpacker([&](GuestId guest) { return aside / place_of(guest); }, std::move(supply));
-    const auto add_contents = [&](const LeftFile& file, uint64_t offset, ByteView bytes) {
-      includes(file, Chosen::kCopied) ? unpacker.add_contents(file, offset, bytes) : void();
-    };
-    choice_.replay_some(std::bind_front(&NamedFiles::includes, this),
-                        std::bind_front(&records::FileUnpacker::add, &unpacker), add_contents);
+    const Staging staging(options_.out);
+    std::vector<records::FileUnpacker::Missing> unfetched;
+    try {
+      unfetched = unpack_in(staging, guests, supply, false);
+    } catch (const std::system_error& error) {
+      is_lack_of_room(error) ? staging.empty_out() : throw;
+      unfetched = unpack_in(staging, guests, giving_up_what_does_not_fit(supply), true);
+    }
     std::vector<std::string> missing;
-    for (const auto& [guest, path, why] : unpacker.finish()) {
+    missing.reserve(unfetched.size());
+    for (const auto& [guest, path, why] : unfetched) {
       missing.push_back(fmt::format("{}'s {} could not be fetched: {}", run_.name_of(guest), path, why));
     }
-    records::sync_trees({aside});
-    for (const std::string& path : records::deliver_tree(aside, aside.parent_path())) {
-      missing.push_back(fmt::format("{} could not be put in place: a folder, or a link to one, has that name already",
-                                    (options_.out / path).string()));
+    records::sync_trees({staging.files()});
+    for (const auto& [path, why] : records::deliver_tree(staging.files(), staging.destination())) {
+      missing.push_back(fmt::format("{} could not be put in place: {}", (options_.out / path).string(), why));
     }
     sync_way_to(fs::absolute(options_.out));
     return missing;
   }
 
-  // Guests may leave secrets, so a new folder is as private as guests/ is.
-  [[nodiscard]] fs::path make_aside() const try {
-    if (fs::create_directories(options_.out)) {
-      fs::permissions(options_.out, fs::perms::owner_all);
-    }
-    std::string aside = fs::canonical(options_.out) / ".simclock-fetching-XXXXXX";
-    if (mkdtemp(aside.data()) == nullptr) {
-      throw_errno("mkdtemp");
-    }
-    return aside;
-  } catch (const std::system_error& error) {
-    throw InputError(fmt::format("cannot write to {}: {}", options_.out.string(), error.code().message()));
+  // `trusts_ids` saves the room for a second copy of what an earlier fetch has brought.
+  [[nodiscard]] std::vector<records::FileUnpacker::Missing> unpack_in(const Staging& staging,
+                                                                      const std::set<GuestId>& guests,
+                                                                      records::FileSupply supply,
+                                                                      bool trusts_ids) const {
+    const auto root_of = [&](GuestId guest) { return staging.files() / place_of(guest); };
+    std::ranges::for_each(guests, [&](GuestId guest) { fs::create_directories(root_of(guest)); });
+    records::FileUnpacker unpacker(root_of, std::move(supply));
+    const auto add = [&](const LeftFile& file) {
+      trusts_ids&& records::is_in_place(staging.destination() / place_of(file.guest), file) ? void()
+                                                                                            : unpacker.add(file);
+    };
+    const auto add_contents = [&](const LeftFile& file, uint64_t offset, ByteView bytes) {
+      includes(file, Chosen::kCopied) ? unpacker.add_contents(file, offset, bytes) : void();
+    };
+    choice_.replay_some(std::bind_front(&NamedFiles::includes, this), add, add_contents);
+    return unpacker.finish();
   }
 
   const FilesOptions& options_;
@@ -236,7 +251,8 @@ std::string describe_loss(const fs::path& results, const cluster::Summary& summa
     return "its saved state";
   }
   if (!summary.ended) {
-    return "whatever it has saved but not gathered, and all that `resume` needs";
+    return "whatever it has saved but not gathered, with its guests' files if it has ended, and all that `resume` "
+           "needs";
   }
   uint64_t files = 0;
   uint64_t bytes = 0;

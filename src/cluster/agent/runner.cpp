@@ -169,6 +169,7 @@ bool Runner::move_to(Workplace& workplace, const Start& start) {
       !kept_.has_all_since(start.from.at)) {
     return false;
   }
+  kept_.forget_before(start.from.at);
   // What is kept would be logged again as it is, and copied, where new workers would abridge it.
   if (start.abridged_until > start.from.at &&
       kept_.bytes() > room_for(RoomFor::kRecords, store_.folder()) / kReloggedInFreeDisk) {

@@ -81,14 +81,17 @@ std::optional<UnsoundFile> find_unsound_file(const fs::path& results, const Setu
         records::check_segment(segment);
       }
     } catch (const records::DamagedRecords&) {
-      return UnsoundFile{id.file_name(), static_cast<uint32_t>(id.epoch)};
+      return UnsoundFile{records::records_folder({}) / id.file_name(), static_cast<uint32_t>(id.epoch)};
     }
   }
   FolderLogs logs(results, is_repeatable(setup.scenario));
   for (const EpochLogs& past : ledger.logs_by_epoch) {
     for (const StoredFile& log : std::span(past.logs).first(past.epoch <= last_epoch ? past.logs.size() : 0)) {
       if (!logs.holds(log)) {
-        return UnsoundFile{log.name, past.epoch};
+        // The folder keeps a log in parts, and only the whole has a checksum.
+        return UnsoundFile{
+            fmt::format("{}, or of one of records/e{}-w*.tape", FolderLogs::path_of_outline(log.name), past.epoch),
+            past.epoch};
       }
     }
   }
@@ -122,9 +125,15 @@ std::string free_hosts(const Invocation& invocation, const std::string& run) {
   if (end == kNever) {
     throw std::runtime_error("the hosts that know of the sealed logs do not answer, so nothing was freed");
   }
-  await_records(invocation, run, std::max(end, kStart + records::kInterval),
-                time_to_await_coordinator(ledger.charter.settings.host_timeout));
-  if (const auto file = find_unsound_file(results, sealed.setup, ledger, archive.last_epoch)) {
+  const Duration patience = time_to_await_coordinator(ledger.charter.settings.host_timeout);
+  await_records(invocation, run, std::max(end, kStart + records::kInterval), patience);
+  std::optional<UnsoundFile> file = find_unsound_file(results, sealed.setup, ledger, archive.last_epoch);
+  // If the last epochs saved nothing new, the folder showed that instant before it had their logs.
+  if (file && !ledger.shelf.has_freed(file->epoch) && shown_in(results) <= end) {
+    await_records(invocation, run, end + 1ns, patience);
+    file = find_unsound_file(results, sealed.setup, ledger, archive.last_epoch);
+  }
+  if (file) {
     const std::string remedy = ledger.shelf.has_freed(file->epoch)
                                    ? "Only archives have it, so copy it from another. " + describe_archives(ledger)
                                    : "`simclock collect` mends it";

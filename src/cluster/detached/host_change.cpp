@@ -53,7 +53,9 @@ void leave_hints(const ResultsFolder& folder, const Site& site) {
   while (is_locked(folder.path()) && !lists_them() && WallClock::now() < limit) {
     std::this_thread::sleep_for(kAskEvery);
   }
-  if (is_locked(folder.path())) {
+  // Another `free` or `hosts` may be doing the same.
+  const auto lock = is_locked(folder.path()) ? std::nullopt : FolderLock::take(folder.path(), kAskEvery);
+  if (!lock) {
     return;
   }
   std::vector<HostEntry> entries = folder.hosts();

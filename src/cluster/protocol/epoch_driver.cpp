@@ -41,6 +41,7 @@ EpochDriver::EpochDriver(Team team, const Policy& policy, History inherited, Dep
       deployment_(std::move(deployment)),
       plan_(deployment_.placed()),
       holdings_(std::move(holdings)),
+      logs_(team_, inherited.manifest.id.at),
       watermark_(inherited.manifest, plan_.workers.size()),
       patrol_(team_, policy.host_timeout, now),
       roll_call_(team_, plan_, electorate_of(team_), inherited.manifest.id.at),

@@ -206,7 +206,7 @@ class EpochDriver {
   Deployment deployment_;
   engine::Plan plan_;  // As it is placed.
   Holdings holdings_;
-  LiveLogs logs_{team_};
+  LiveLogs logs_;
   Committer committer_{team_, logs_, policy_.clerks};
   Watermark watermark_;
   LogPatrol patrol_;

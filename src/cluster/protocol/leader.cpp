@@ -593,7 +593,14 @@ HostAnswer Leader::shelve(const HostRequest& request) {
       driver_->checkpoint_soon();
     }
   } else if (survivors_of(*driver_) && !rehearsal_) {
-    call_election(true);
+    // The workers will log again all since the checkpoint, and the user has come because room is short.
+    const Instant asked_at = seals_asked_at_.try_emplace(last, recoveries_.clock()).first->second;
+    if (driver_->proposal().ledger.committed.checkpoint.at >= std::min(asked_at, recoveries_.clock())) {
+      seals_asked_at_.clear();
+      call_election(true);
+    } else if (manifest.id.at < asked_at && !driver_->checkpointing()) {
+      driver_->checkpoint_soon();
+    }
   } else if (!wants_new_plan_) {
     replan();
   }

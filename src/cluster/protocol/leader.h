@@ -200,6 +200,7 @@ class Leader {
   std::optional<WallTime> interrupted_at_;
   bool stops_ = false;
   bool wants_new_plan_ = false;
+  std::map<uint32_t, Instant> seals_asked_at_;  // By the last epoch that they are for.
 
   std::string last_cause_;
   std::string awaiting_;

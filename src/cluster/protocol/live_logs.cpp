@@ -53,7 +53,7 @@ void LiveLogs::advance(bool may_gather) {
       with_news_.insert(owner);
     } else if (!log.gathering && log.copied.length > log.gathered.length) {
       log.gathering = true;
-      team_.io.gather({team_.epoch, owner, log.gathered.length, log.copied});
+      team_.io.gather({team_.epoch, owner, log.gathered.length, log.copied, epoch_from_});
     }
   }
 }

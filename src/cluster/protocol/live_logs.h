@@ -14,7 +14,7 @@ class LiveLogs {
  public:
   using Lengths = std::map<HostId, uint64_t>;  // By owner.
 
-  explicit LiveLogs(Team& team) : team_(team) {}
+  LiveLogs(Team& team, Instant epoch_from) : team_(team), epoch_from_(epoch_from) {}
 
   void on_logged(HostId owner, const StoredFile& log);
   // A ledger in the log ends there.
@@ -61,6 +61,7 @@ class LiveLogs {
   void copy(HostId owner, Log& log);
 
   Team& team_;
+  Instant epoch_from_;
   std::map<HostId, Log> logs_;
   std::map<uint64_t, HostId> owner_by_delivery_;
   // All three are of owners.

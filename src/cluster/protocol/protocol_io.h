@@ -14,6 +14,7 @@ struct Gather {
   HostId owner = 0;
   uint64_t from = 0;
   StoredFile log;
+  Instant epoch_from;  // Workers that have gone on from the last epoch may begin their tapes earlier.
 };
 
 struct WorkerSegment {

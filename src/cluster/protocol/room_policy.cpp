@@ -89,12 +89,25 @@ Decision RoomPolicy::judge(const Team& team, const History& history, Instant rea
                                 history, policy_, least_fill}));
 }
 
+// A warning is given only once, so each that follows a `free` has its own words.
+void RoomPolicy::warn_of_records(const Ledger& ledger, const Stock& stock) {
+  std::string records = "the records";
+  if (const uint32_t freed = ledger.shelf.freed_epoch; freed > 0) {
+    uint64_t bytes = 0;
+    std::ranges::for_each(ledger.logs_on_hosts(), [&](const StoredFile& log) { bytes += log.length; });
+    if (bytes <= std::max(stock.disk_free_bytes, kDiskReserve)) {
+      return;  // The host has yet to remove the freed ones.
+    }
+    records += " since " + scenario::format_duration(ledger.end_of_epoch(freed) - kStart);
+  }
+  io_.warn(records + " have taken over half of a host's room; on a cluster, `simclock free` takes them off the hosts");
+}
+
 Decision RoomPolicy::review_stock(const EpochDriver& driver, HostId host) {
   const Stock& stock = *roster_.stocks().of(host);
   // Freeing takes a checkpoint, so it must come while one still fits.
   if (bytes_of_logs(stock) > std::max(stock.disk_free_bytes, kDiskReserve)) {
-    io_.warn(
-        "the records have taken over half of a host's room; on a cluster, `simclock free` takes them off the hosts");
+    warn_of_records(driver.proposal().ledger, stock);
   }
   const uint64_t most = policy_.limits.disk_bytes;
   if (most > 0 && bytes_of_run(stock) > most / 2) {

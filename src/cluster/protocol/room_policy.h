@@ -26,6 +26,7 @@ class RoomPolicy {
   bool moves_to_make_room(const EpochDriver& driver);
 
  private:
+  void warn_of_records(const Ledger& ledger, const Stock& stock);
   const Policy& policy_;
   ProtocolIo& io_;
   Roster& roster_;

@@ -70,6 +70,12 @@ bool is_unused_data(const fs::path& agents) try {
   return false;
 }
 
+// As a `collect` leaves it that is killed before it has written anything.
+bool is_only_room(const fs::path& reserve) {
+  return fs::is_regular_file(fs::symlink_status(reserve)) && fs::file_size(reserve) <= kReserveBytes &&
+         read_file(reserve).find_first_not_of('\0') == std::string::npos;
+}
+
 // Whether records/ and guests/ are as a run makes them before its first commit, with nothing of the user's.
 bool has_no_records(const fs::path& results) {
   const auto is_of_run = [](const fs::directory_entry& entry) {
@@ -180,7 +186,8 @@ void ResultsFolder::take_lock() try {
 std::optional<std::string> ResultsFolder::occupied_name() const {
   for (const char* name : kNamesOfRun) {
     if (fs::exists(fs::symlink_status(path() / name)) &&
-        !(name == kNamesOfRun.back() && is_unused_data(path() / name))) {
+        !(name == kNamesOfRun.back() && is_unused_data(path() / name)) &&
+        !(name == std::string_view(kReserve) && is_only_room(path() / name))) {
       return name;
     }
   }

@@ -11,6 +11,9 @@ namespace {
 // Meeting a flow afresh costs about 25 bytes, so this adds under half a byte to each packet.
 constexpr uint64_t kPacketsPerFlowBeforeRefresh = 64;
 constexpr uint64_t kLeastPacketsBeforeRefresh = 1 << 16;
+// Output and payloads lengthen a chain too. Beside that many bytes, a refresh adds under 1%.
+constexpr uint64_t kBytesPerFlowBeforeRefresh = 4096;
+constexpr uint64_t kLeastBytesBeforeRefresh = 1 << 20;
 // 64 bytes each.
 constexpr uint64_t kMostFlows = 1 << 16;
 constexpr uint64_t kMoreFlowsPerGuest = 1 << 11;
@@ -134,8 +137,9 @@ void PacketEncoder::write_skeleton(const Skeleton& skeleton, ColumnWriters& colu
   columns[kNewSkeletons].fixed(skeleton);
 }
 
-bool PacketEncoder::refresh_if_due(bool is_overdue) {
-  const bool cheap = packets_ >= std::max(kLeastPacketsBeforeRefresh, kPacketsPerFlowBeforeRefresh * flows_);
+bool PacketEncoder::refresh_if_due(bool is_overdue, uint64_t chain_bytes) {
+  const bool cheap = packets_ >= std::max(kLeastPacketsBeforeRefresh, kPacketsPerFlowBeforeRefresh * flows_) ||
+                     chain_bytes >= std::max(kLeastBytesBeforeRefresh, kBytesPerFlowBeforeRefresh * flows_);
   if (!cheap && !is_overdue && flows_ < kMostFlows + kMoreFlowsPerGuest * guests_.size()) {
     return false;
   }

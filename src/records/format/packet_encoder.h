@@ -19,8 +19,8 @@ class PacketEncoder {
   void write(uint32_t local, PacketLog::Run run, ColumnWriters& columns);
 
   // Between segments. Forgets all history if that is now cheap, or if dead flows have piled up, and says whether it
-  // did. Readers can start at such a point.
-  bool refresh_if_due(bool is_overdue);
+  // did. Readers can start at such a point. `chain_bytes` is the size of the segments since the last one.
+  bool refresh_if_due(bool is_overdue, uint64_t chain_bytes);
 
  private:
   struct alignas(64) Flow {

@@ -47,6 +47,20 @@ std::optional<std::string> attempt(const std::function<void()>& work) {
 
 }  // namespace
 
+bool is_in_place(const std::filesystem::path& root, const LeftFile& file) try {
+  // Other files may refer to contents that are in the records.
+  if (file.contents != LeftFile::Contents::kOnHosts && file.contents != LeftFile::Contents::kAsSent) {
+    return false;
+  }
+  FolderCursor cursor(root);
+  const EntryAt entry = cursor.locate(file.path);
+  const auto status = entry.status();
+  return status && S_ISREG(status->st_mode) && static_cast<uint64_t>(status->st_size) == file.id.size &&
+         content_id_of(entry.open(O_RDONLY), file.id.size) == file.id;
+} catch (const std::system_error&) {
+  return false;
+}
+
 EntryAt FileUnpacker::Cursor::locate(const Place& place) {
   if (!in_ || in_->first != place.guest) {
     in_.emplace(place.guest, root_of_(place.guest));

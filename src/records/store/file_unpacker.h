@@ -32,6 +32,9 @@ struct FileSupply {
   std::function<Position(const WantedFile&)> position_of = [](const WantedFile&) { return Position{}; };
 };
 
+// Whether the tree has a file of that name and id, which a fetch would only make again.
+bool is_in_place(const std::filesystem::path& root, const LeftFile& file);
+
 // Makes folders, regular files and symbolic links. Other kinds hold no data, and are left out.
 // An entry that cannot be had, or that this file system cannot hold, costs only itself. Trouble with the disk throws.
 class FileUnpacker {

@@ -6,7 +6,6 @@
 
 #include <array>
 #include <climits>
-#include <set>
 
 #include "base/anchored.h"
 #include "base/content_id.h"
@@ -179,8 +178,8 @@ void merge_tree(const fs::path& from, const fs::path& into) {
   });
 }
 
-std::vector<std::string> deliver_tree(const fs::path& from, const fs::path& into) {
-  std::set<std::string, std::less<>> blocked;
+std::map<std::string, std::string, std::less<>> deliver_tree(const fs::path& from, const fs::path& into) {
+  std::map<std::string, std::string, std::less<>> blocked;
   const auto is_blocked = [&](std::string_view path) {
     for (; !blocked.empty() && !blocked.contains(path); path = path.substr(0, path.rfind('/'))) {
       if (path.find('/') == std::string_view::npos) {
@@ -196,8 +195,15 @@ std::vector<std::string> deliver_tree(const fs::path& from, const fs::path& into
     }
     if (const EntryAt place = cursor.locate(path); !is_there_already(place, entry, status)) {
       // A link gives way to a link, such as the `current` that an earlier fetch has left.
-      const bool is_in_the_way = is_folder(place, S_ISLNK(status.st_mode) ? AT_SYMLINK_NOFOLLOW : 0);
-      is_in_the_way ? void(blocked.insert(path)) : put_in_place(place, entry, status);
+      if (is_folder(place, S_ISLNK(status.st_mode) ? AT_SYMLINK_NOFOLLOW : 0)) {
+        blocked[path] = "a folder, or a link to one, has that name already";
+        return;
+      }
+      try {
+        put_in_place(place, entry, status);
+      } catch (const std::system_error& error) {
+        blocked[path] = error.code().message();
+      }
     }
   });
   // Only now, so that one commit of the file system's journal serves them all.
@@ -207,7 +213,7 @@ std::vector<std::string> deliver_tree(const fs::path& from, const fs::path& into
     }
   });
   sync_path(into);
-  return {blocked.begin(), blocked.end()};
+  return blocked;
 }
 
 void for_each_of_many(size_t count, const std::function<void(size_t item)>& work) {

@@ -7,6 +7,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -62,9 +63,10 @@ void move_out_of_the_way(const EntryAt& entry);
 void merge_tree(const std::filesystem::path& from, const std::filesystem::path& into);
 
 // The same into a folder of the user's, which it then syncs. Each folder there stays where it is, and so does each link
-// that leads to one, unless another link takes its place. Returns the paths at which they were in the way. Nothing
-// below those is moved.
-std::vector<std::string> deliver_tree(const std::filesystem::path& from, const std::filesystem::path& into);
+// that leads to one, unless another link takes its place. Returns the paths that could not be put in place,
+// each with the reason. Nothing below those is moved.
+std::map<std::string, std::string, std::less<>> deliver_tree(const std::filesystem::path& from,
+                                                             const std::filesystem::path& into);
 
 // Flushes these files and folders to disk.
 void sync_all(const std::vector<std::filesystem::path>& paths);

@@ -10,6 +10,7 @@
 
 #include "base/anchored.h"
 #include "base/deferred_signals.h"
+#include "base/disk_reserve.h"
 #include "base/error.h"
 #include "base/folders.h"
 #include "base/on_exit.h"
@@ -265,7 +266,7 @@ struct ResultsWriter::State final : RecordVisitor {
           }
         });
         if (with_files != nullptr) {
-          unpack_aside(*with_files);
+          unpack_what_fits(*with_files);
         }
         write_output();
         if (with_files != nullptr) {
@@ -310,20 +311,37 @@ struct ResultsWriter::State final : RecordVisitor {
   }
 
   // Aside at first, so that a full disk leaves no guest with half its files, and takes none that it had.
-  void unpack_aside(const FileSupply& supply) {
+  void unpack_aside(const FileSupply& supply, bool trusts_ids) {
     for_each_of_many(guests.size(), [this](GuestId guest) {
       remove_tree(aside(guest));
       anchored::create_directories(aside(guest));
     });
     FileUnpacker unpacker(std::bind_front(&State::aside, this), supply);
-    FileChoice(folder(), manifest, keeps)
-        .replay_copied(std::bind_front(&FileUnpacker::add, &unpacker),
-                       std::bind_front(&FileUnpacker::add_contents, &unpacker));
+    const auto add = [&](const LeftFile& file) {
+      trusts_ids&& is_in_place(aside(file.guest).replace_extension(), file) ? void() : unpacker.add(file);
+    };
+    FileChoice(folder(), manifest, keeps).replay_copied(add, std::bind_front(&FileUnpacker::add_contents, &unpacker));
     missing_files.clear();
     for (const auto& [guest, path, why] : unpacker.finish()) {
       // One from an earlier time stays.
       if (!has_entry(aside(guest).replace_extension(), path)) {
         missing_files.push_back(fmt::format("guests/{}/files/{} could not be written: {}", guests[guest], path, why));
+      }
+    }
+  }
+
+  // Files from an earlier time are compared byte by byte if there is room for all of them twice, and else by their ids.
+  void unpack_what_fits(const FileSupply& supply) {
+    for (const bool trusts_ids : {false, true}) {
+      try {
+        return unpack_aside(supply, trusts_ids);
+      } catch (const std::system_error& error) {
+        if (!is_lack_of_room(error)) {
+          throw;
+        }
+        if (trusts_ids) {
+          throw std::system_error(error.code(), "cannot copy the guests' files into " + (folder() / "guests").string());
+        }
       }
     }
   }

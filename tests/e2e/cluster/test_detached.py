@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from support.harness import Run, wait_for
+from support.harness import Run, bytes_in, wait_for
 from support.recovering import run_to, until
 from support.rig import DESKS
 from support.tickers import TICKERS, check_result
@@ -168,19 +168,19 @@ TALK = "n=0; while sleep 0.01; do for i in {1..300}; do :; done; echo $((++n)); 
 TALKERS = {"duration": "1000h", "guests": {"g": {"count": 3, "run": ["bash", "-c", TALK]}}}
 
 
-def start_free_on(rig, machine, run):
-    folder = rig.tool.fresh_path(machine)
+def start_free_on(rig, machine, run, folder=None):
+    folder = folder or rig.tool.fresh_path(machine)
     named = [*rig._inside(DESKS[1]), "unshare", "--uts", "sh", "-c", f'hostname {machine} && exec "$@"', "sh"]
     return Run(rig.tool, folder, ["free", folder, "--cluster", rig.file, "--run", run], named)
 
 
-def free_on(rig, machine, run):
-    return start_free_on(rig, machine, run).wait()
+def free_on(rig, machine, run, folder=None):
+    return start_free_on(rig, machine, run, folder).wait()
 
 
-def free_while_held(rig, machine, run, gate):
+def free_while_held(rig, machine, run, gate, folder=None):
     """`free` waits for a new checkpoint, so the clock is let on in small steps."""
-    freeing = start_free_on(rig, machine, run.summary["run"])
+    freeing = start_free_on(rig, machine, run.summary["run"], folder)
     while freeing.status is None:
         gate.move_to(gate.nanoseconds + 10**8)
         until(run, lambda line: line["checkpoint_ns"] >= gate.nanoseconds)
@@ -265,6 +265,124 @@ def test_a_new_run_is_collected_in_an_archive_that_was_ahead_of_it(make_rig):
     kept = other.dir / f"run-{started.summary['run']}"
     rig.tool("verify", kept)
     assert (kept / "guests/g0/stdout").read_text() == old_output
+
+
+def test_archives_that_old_disks_have_left_behind_name_a_way_on(make_rig):
+    rig = make_rig(3)
+    started = detach(rig, TALKERS, host_timeout="1h")
+    run = started.summary["run"]
+    one, other = (free_on(rig, machine, run) for machine in ("one", "other"))
+    rig.command("stop", one.dir, one.dir).wait()
+    with undone_on_disks(rig, rig.hosts):
+        stopped_ns = rig.collect(one.dir).wait().summary["saved_until_ns"]
+        undone = until(rig.resume(one.dir), lambda line: line["saved_until_ns"] > stopped_ns)
+        undone.process.terminate()
+        undone.wait(1)
+    # From here on, the hosts use the numbers of epochs that the archive has already.
+    resumed = until(rig.resume(other.dir), lambda line: line["saved_until_ns"] > one.summary["saved_until_ns"])
+    resumed.process.terminate()
+    resumed.wait(1)
+    refusal = rig.collect(one.dir).wait(1).said
+    assert "two histories" in refusal and "--as-new-run" in refusal and "new folder" not in refusal
+    saved_ns = resumed.summary["saved_until_ns"]
+    anew = until(rig.resume(one.dir, as_new_run=True), lambda line: line["saved_until_ns"] > saved_ns)
+    anew.process.terminate()
+    anew.wait(1).verify()
+
+
+QUIET = {"duration": "1000h", "guests": {"g": {"count": 3, "run": "sh -c 'while sleep 0.1; do date; done'"}}}
+
+
+def test_free_leaves_a_quiet_run_with_its_coordinator(simclock, make_rig):
+    with simclock.held_at(1) as gate:
+        rig = make_rig(3)
+        started = detach(rig, QUIET, host_timeout="1h")
+        attached = run_to(attach(rig, started), gate, 1)
+        one = free_while_held(rig, "one", attached, gate)
+        free_while_held(rig, "other", attached, gate)
+        free_while_held(rig, "one", attached, gate, one.dir)
+        rig.command("stop", started.dir, started.dir).wait()
+    assert rig.collect(one.dir).wait().summary["recoveries"] == []
+
+
+def test_free_gathers_the_logs_of_epochs_that_saved_nothing_new(simclock, make_rig):
+    with simclock.held_at(1) as gate:
+        rig = make_rig(3)
+        run = run_to(rig.start(QUIET, checkpoint_every="100ms", host_timeout="1h"), gate, 1)
+        archive = rig.collect(simclock.fresh_path("archive"), run=run.summary["run"]).wait()
+        epoch = run.summary["epoch"]
+        freeing = start_free_on(rig, "one", run.summary["run"], archive.dir)
+        until(run, lambda line: line["epoch"] > epoch)
+        while freeing.status is None:
+            run_to(run, gate, gate.nanoseconds // 10**9 + 1)
+        freeing.wait()
+
+
+def test_free_names_the_files_that_an_archive_has_lost(make_rig):
+    rig = make_rig(3)
+    run = detach(rig, TALKERS, host_timeout="1h").summary["run"]
+    one, other = (free_on(rig, machine, run) for machine in ("one", "other"))
+    free_on(rig, "one", run, one.dir)
+    free_on(rig, "other", run, other.dir)
+    outline = min(one.dir.glob("records/*.outline"))
+    outline.unlink()
+    assert f"records/{outline.name}" in start_free_on(rig, "one", run, one.dir).wait(1).said
+    shutil.copy(other.dir / "records" / outline.name, outline)
+    free_on(rig, "one", run, one.dir)
+
+
+NOISE = "sh -c 'while sleep 0.1; do head -c 200000 /dev/urandom; done'"
+LOUD = {"duration": "1000h", "guests": {"g": {"count": 2, "run": NOISE}}}
+
+
+def save_more_of(run, gate, nanoseconds):
+    gate.move_to(gate.nanoseconds + nanoseconds)
+    until(run, lambda line: line["saved_until_ns"] >= gate.nanoseconds)
+
+
+def free_in_small_steps(rig, machine, run, gate):
+    """For a run that takes no checkpoint by itself. The clock goes on only while `free` needs it to."""
+    epoch = run.progress[-1]["epoch"]
+    freeing = start_free_on(rig, machine, run.summary["run"])
+    until(run, lambda line: line["epoch"] > epoch)
+    while freeing.status is None:
+        save_more_of(run, gate, 10**8)
+    return freeing.wait()
+
+
+def test_free_has_little_logged_twice_however_old_the_checkpoint_is(simclock, make_rig):
+    with simclock.held_at(3) as gate:
+        rig = make_rig(2)
+        run = rig.start(LOUD, checkpoint_every="1h", host_timeout="1h")
+        save_more_of(run, gate, 0)
+        freeing = free_in_small_steps(rig, "one", run, gate)
+    output = bytes_in(freeing.dir.glob("guests/*/stdout"))
+    assert bytes_in(freeing.dir.glob("records/*.tape")) < output + 6e6 and output > 10e6
+
+
+def test_the_run_warns_again_once_the_records_have_filled_what_free_emptied(simclock, make_rig):
+    def warnings():
+        return [each for each in run.warnings if "half of a host's room" in each]
+
+    def most_used():
+        return max(shutil.disk_usage(rig.data(host)).used for host in rig.hosts)
+
+    def fill_half():
+        while most_used() < 50e6:
+            save_more_of(run, gate, 10**9)
+
+    with simclock.held_at(1) as gate:
+        rig = make_rig(2)
+        for host in rig.hosts:
+            rig.resize_disk(host, "90m")
+        run = rig.start(LOUD, checkpoint_every="1h", host_timeout="1h")
+        fill_half()
+        wait_for(warnings, "a warning")
+        for machine in ("one", "other"):
+            free_in_small_steps(rig, machine, run, gate)
+        wait_for(lambda: most_used() < 40e6, "room")
+        fill_half()
+        wait_for(lambda: len(warnings()) >= 2, "another warning", 30)
 
 
 def test_a_detached_run_does_not_go_on_from_a_disk_of_when_it_had_one_host(simclock, make_rig):

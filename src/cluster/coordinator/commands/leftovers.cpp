@@ -25,9 +25,14 @@ std::optional<uint64_t> build_of_run(const Site& site, const std::vector<Contact
   return std::nullopt;
 }
 
+bool is_in_file(const Site& site, const HostAddress& address) {
+  return std::ranges::count(site.file().hosts, address) > 0;
+}
+
 // A host that missed the run's end, and then its discarding, still has a ledger that leaves the run to the hosts.
 // So has one that was upgraded, but it takes no part in a run of another build.
-bool may_go_on_by_itself(const Site& site, const std::vector<Contact>& contacts) {
+// Silent hosts may be running it among themselves, unless the user has said that they are gone.
+bool may_go_on_by_itself(const Site& site, const std::vector<Contact>& contacts, bool are_silent_gone = false) {
   const Ledger& ledger = site.ledger();
   if (!ledger.custody.is_with_hosts() || ledger.outcome) {
     return false;
@@ -35,8 +40,9 @@ bool may_go_on_by_itself(const Site& site, const std::vector<Contact>& contacts)
   const Hosts voters = hosts_of(ledger.electorates.back());
   const std::optional<uint64_t> build = build_of_run(site, contacts);
   const size_t out_of_it = std::ranges::count_if(voters, [&](HostId host) {
-    return host < contacts.size() && contacts[host].channel &&
-           (contacts[host].facts.inventory.empty() || (build && build != contacts[host].facts.build));
+    return host < contacts.size() && contacts[host].channel
+               ? contacts[host].facts.inventory.empty() || (build && build != contacts[host].facts.build)
+               : are_silent_gone;
   });
   return 2 * out_of_it < voters.size();
 }
@@ -44,21 +50,33 @@ bool may_go_on_by_itself(const Site& site, const std::vector<Contact>& contacts)
 bool is_at_work(const Contact& contact) { return contact.facts.is_at_work; }
 bool has_some(const Contact& contact) { return !contact.facts.inventory.empty() || contact.facts.failure; }
 
-void require_at_rest(const Site& site, const std::vector<Contact>& contacts, const Summary& summary) {
-  if (std::ranges::any_of(contacts, is_at_work) || (!summary.ended && may_go_on_by_itself(site, contacts))) {
-    throw InputError(fmt::format("run {} is going on; interrupt it first, with `simclock stop` if it is detached",
-                                 site.address_book().run));
+void require_at_rest(const Site& site, const std::vector<Contact>& contacts, const Summary& summary,
+                     bool is_file_made_for_it) {
+  const size_t heard_of_file = std::ranges::count_if(
+      answering_hosts(contacts), [&](HostId host) { return is_in_file(site, site.address_book().address_of(host)); });
+  const bool are_silent_gone = is_file_made_for_it && heard_of_file >= site.file().hosts.size();
+  const bool is_any_at_work = std::ranges::any_of(contacts, is_at_work);
+  if (is_any_at_work || (!summary.ended && may_go_on_by_itself(site, contacts, are_silent_gone))) {
+    throw InputError(fmt::format(
+        "run {} is going on; interrupt it first, with `simclock stop` if it is detached{}", site.address_book().run,
+        is_any_at_work || may_go_on_by_itself(site, contacts, true)
+            ? ""
+            : ". If its silent hosts are gone for good, give --cluster a new file that leaves them out"));
   }
+}
+
+// It may be for want of room that the user has come. Returns whether there was enough.
+bool write_if_there_is_room(const std::function<void()>& write) try {
+  write();
+  return true;
+} catch (const std::system_error& error) {
+  return is_lack_of_room(error) ? false : throw;
 }
 
 std::vector<HostEntry> hosts_known_to(const ResultsFolder& folder) try {
   return folder.hosts();
 } catch (const InputError&) {
   return {};  // A damaged hosts.json is written anew.
-}
-
-bool is_in_file(const Site& site, const HostAddress& address) {
-  return std::ranges::count(site.file().hosts, address) > 0;
 }
 
 // The next try will find no ledger that names them.
@@ -190,6 +208,14 @@ void discard_on_hosts(const AddressBook& hosts, std::vector<Contact>& contacts) 
 }
 
 records::FileSupply fetch_from_hosts_of(const fs::path& results, const Summary& summary, const fs::path& cluster_file) {
+  if (summary.run.empty()) {
+    return {
+        [](const records::WantedFile&, const FileDescriptor&) {
+          throw std::runtime_error(
+              "the folder has no summary.json to name the run; `simclock collect` it into a new folder, with --run");
+        },
+        [](const records::WantedFile&) { return std::optional<std::string>(); }};
+  }
   const std::string file = cluster_file_for({.results = results, .cluster_file = cluster_file}, summary);
   // The hosts are asked all the same, since their data may have been restored.
   const std::string cause = summary.discarded ? ", since `simclock discard` has removed the run's files" : "";
@@ -226,29 +252,34 @@ std::string discard_run(const fs::path& results, Summary summary, const fs::path
   };
   const std::string file = cluster_file_for({.results = results, .cluster_file = cluster_file}, summary);
   if (file.empty()) {
-    // It may be for want of room that the user has come.
     folder.release_reserve();
-    try {
-      note_it();
-    } catch (const std::system_error& error) {
-      is_lack_of_room(error) ? void() : throw;
-    }
+    write_if_there_is_room(note_it);
     records::remove_tree(folder.path() / "agents");
     note_it();
     return {};
   }
   Site site(file, results, 0, summary.run);
   std::vector<Contact> contacts = site.survey_run(Site::Reach::kMembersAndDrained);
-  require_at_rest(site, contacts, summary);
+  std::error_code gone;
+  const bool is_runs_own_file = fs::equivalent(file, cluster_file_for({.results = results}, summary), gone);
+  require_at_rest(site, contacts, summary, !is_runs_own_file);
   const bool is_later_try = has_folder ? summary.discarded : !hosts_known_to(folder).empty();
-  if (std::ranges::any_of(contacts, has_some)) {
-    note_it();
-  } else if (!summary.discarded && answering_hosts(contacts).size() == contacts.size()) {
+  const bool has_any = std::ranges::any_of(contacts, has_some);
+  if (!has_any && !summary.discarded && answering_hosts(contacts).size() == contacts.size()) {
+    // It has been discarded through another folder, unless these are other hosts.
+    if (has_folder && is_runs_own_file && contacts.size() >= summary.hosts) {
+      describe_lack_of_copies(summary);
+      folder.write(summary);
+    }
     throw InputError(fmt::format("no host in {} has anything of run {}", file, summary.run));
   }
-  if (has_folder || may_note_hosts_in(results)) {
-    remember_silent_hosts(folder, site, contacts);
-  }
+  const auto take_notes = [&] {
+    has_any ? note_it() : void();
+    if (has_folder || may_note_hosts_in(results)) {
+      remember_silent_hosts(folder, site, contacts);
+    }
+  };
+  const bool has_taken_notes = write_if_there_is_room(take_notes);
   // First, since the proof is in this run's ledger.
   for (const std::string& run : earlier_ids_of(summary)) {
     if (const auto news = discard_earlier_run(run, site.ledger(), results, file, !cluster_file.empty(),
@@ -257,9 +288,12 @@ std::string discard_run(const fs::path& results, Summary summary, const fs::path
     }
   }
   discard_on_hosts(site.address_book(), contacts);
+  if (!has_taken_notes && !write_if_there_is_room(take_notes)) {
+    throw std::runtime_error(fmt::format(
+        "run {} is gone from the hosts that answer, but {} has no room to note that. Make some, and discard it again",
+        summary.run, results.string()));
+  }
   const std::vector<HostEntry> entries = hosts_known_to(folder);
-  std::error_code gone;
-  const bool is_runs_own_file = fs::equivalent(file, cluster_file_for({.results = results}, summary), gone);
   std::string problems;
   bool is_done = true;
   for (HostId host = 0; host < contacts.size(); ++host) {

@@ -214,10 +214,14 @@ std::optional<std::string> RecordGatherer::conflict_with(const Ledger& ledger, u
     // What the hosts lack of a run that repeats can be recorded again.
     const Instant common_until = is_listed && !is_another ? final_before(ledger, *epoch_logs) : tape.from;
     if (id.epoch <= last_epoch && (is_another || (!repeatable_ && tape.until > common_until))) {
+      // A new folder would lack the freed records.
       return fmt::format(
           "the run has two histories: from {} on, {} has records that the hosts which answer did not go on from. Bring "
-          "back the hosts that have them, or name a new folder, with --run and either --cluster or a copy of agents/",
-          scenario::format_duration(common_until.time_since_epoch()), folder_.string());
+          "back the hosts that have them, or {}",
+          scenario::format_duration(common_until.time_since_epoch()), folder_.string(),
+          ledger.shelf.freed_epoch > 0 ? "use `simclock resume --as-new-run` in an archive, which keeps its present "
+                                         "results in a folder inside it"
+                                       : "name a new folder, with --run and either --cluster or a copy of agents/");
     }
   }
   return std::nullopt;
@@ -396,7 +400,9 @@ Gathered RecordGatherer::gather(const Gather& request, RemoteFiles& remote, cons
   }
   const auto on_segment = [&](uint32_t worker, ByteView segment) {
     try {
-      recall_for_repeat(request.epoch.number, segment);
+      if (request.epoch_from == kStart) {
+        recall_for_repeat(request.epoch.number, segment);
+      }
       gathered.segments.push_back({worker, take({request.epoch.number, worker}, segment, {})});
       if (repeatable_ && gathered.segments.back().summary.until == kNever) {
         const std::scoped_lock lock(mutex_);
