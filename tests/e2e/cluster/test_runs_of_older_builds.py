@@ -144,3 +144,17 @@ def test_an_emptied_host_gets_its_copies_again_after_an_upgrade(simclock, make_r
         rig.start_agent(1)
         assert with_another_build(simclock, rig, "collect", run.dir) == 0
     assert run.summary["copies"] == 2
+
+
+def test_discard_refuses_while_a_host_that_was_not_upgraded_may_go_on_alone(simclock, make_rig):
+    rig, other = make_rig(2), another_build(simclock)
+    with simclock.held_at(1):
+        run = rig.start(TICKERS, detach=True, host_timeout="1h").wait()
+        # As a host of another release is, it is not heard.
+        rig.kill_agent(0)
+        rig.kill_agent(1)
+        rig.start_agent(1, program=other)
+        rig.command("discard", run.dir, run.dir, cluster=None, yes=True).wait(2)
+        assert "discarded" not in run.summary and list(rig.data(1).glob("runs/*/vote"))
+        rig.command("discard", run.dir, run.dir, cluster=rig.cluster_file([1]), yes=True).wait()
+    assert not list(rig.data(1).glob("runs/*"))

@@ -39,12 +39,18 @@ bool may_go_on_by_itself(const Site& site, const std::vector<Contact>& contacts,
   }
   const Hosts voters = hosts_of(ledger.electorates.back());
   const std::optional<uint64_t> build = build_of_run(site, contacts);
-  const size_t out_of_it = std::ranges::count_if(voters, [&](HostId host) {
-    return host < contacts.size() && contacts[host].channel
-               ? contacts[host].facts.inventory.empty() || (build && build != contacts[host].facts.build)
-               : are_silent_gone;
-  });
-  return 2 * out_of_it < voters.size();
+  size_t gone = 0;
+  size_t upgraded = 0;
+  for (const HostId host : voters) {
+    const bool answers = host < contacts.size() && contacts[host].channel;
+    if (answers ? contacts[host].facts.inventory.empty() : are_silent_gone) {
+      ++gone;
+    } else if (answers && build && build != contacts[host].facts.build) {
+      ++upgraded;
+    }
+  }
+  // In the middle of an upgrade, the half that is left may go on by itself.
+  return 2 * gone < voters.size() && 2 * (gone + upgraded) <= voters.size();
 }
 
 bool is_at_work(const Contact& contact) { return contact.facts.is_at_work; }
