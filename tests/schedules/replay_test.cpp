@@ -55,15 +55,26 @@ TEST(Replays, RepeatOnlyWhatSeveralHostsHadThatAreLostTogether) {
     schedule.guests.routers_in_a_ring = seed % 3 == 0 ? 12 : 0;
     schedule.settings.host_timeout = RunSettings{}.host_timeout;
     schedule.guests.chance_that_a_replay_differs = schedule.guests.chance_that_traffic_was_not_kept = 0;
+    engine::Plan plan;
+    schedule.on_order = [&](const Order& order) {
+      if (const auto* start = std::get_if<Start>(&order.body); start != nullptr && !start->replay) {
+        plan = start->plan;
+      }
+    };
     Command& run = run_with_workers_everywhere(schedule);
     // Neighbours in the list keep no copies for each other.
     const HostId first = schedule.any_host();
+    uint64_t their_guests = 0;
+    for (const engine::WorkerSummary& worker : plan.workers) {
+      their_guests += worker.host == first || worker.host == (first + 1) % 6 ? worker.guests.size() : 0;
+    }
     for (const HostId host : {first, (first + 1) % 6}) {
       seed % 2 == 0 ? schedule.kill_agent(host) : schedule.pause(*schedule.agents[host], 1h);
     }
     schedule.expect_saved_to_the_end(run);
     ASSERT_EQ(run.summary.recoveries.size(), 1U);
-    EXPECT_LE(run.summary.recoveries[0].guests_repeated, schedule.guests.count / 2) << run.summary.recoveries[0].cause;
+    EXPECT_LT(their_guests, schedule.guests.count);
+    EXPECT_EQ(run.summary.recoveries[0].guests_repeated, their_guests) << run.summary.recoveries[0].cause;
   });
 }
 
