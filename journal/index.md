@@ -411,8 +411,10 @@ This page is written by tools/index-journal.
 - [`resume --detach` left before the hosts had their logs back](bugs/cluster/bug-detach-left-before-the-refill.md)
 - [Detaching lost the run's id in silence](bugs/cluster/bug-detach-lost-the-id-in-silence.md)
 - [`--detach` succeeded though the hosts could not call each other](bugs/cluster/bug-detach-succeeded-though-the-hosts-could-not-meet.md)
+- [`discard` could not free a full disk, or remove a run without a majority](bugs/cluster/bug-discard-could-not-free-a-full-disk-or-an-orphaned-run.md)
 - [`discard` left three kinds of data on the hosts](bugs/cluster/bug-discard-left-runs-behind.md)
 - [`discard` never gave up an added member](bugs/cluster/bug-discard-never-gave-up-an-added-member.md)
+- [`discard` took a half upgraded run for stopped](bugs/cluster/bug-discard-took-a-half-upgraded-run-for-stopped.md)
 - [`discard` waited for a host that was gone for good](bugs/cluster/bug-discard-waited-for-a-host-that-was-gone-for-good.md)
 - [`--disk` missed a coordinator's folder and sent files](bugs/cluster/bug-disk-limit-missed-the-coordinator-and-sent-files.md)
 - [A disk that another program had filled was taken for the run's doing, and the other way round](bugs/cluster/bug-disk-that-others-filled-was-taken-for-the-runs-doing.md)
@@ -425,6 +427,9 @@ This page is written by tools/index-journal.
 - [A `resume` that failed could say that less was saved than its folder showed](bugs/cluster/bug-failed-resume-shows-more-than-is-saved.md)
 - [A failed `resume` left a false `copies`, and a killed one its folders](bugs/cluster/bug-failed-resumes-left-claims-and-folders.md)
 - [Four seeds of the storm failed](bugs/cluster/bug-four-seeds-of-the-storm-still-fail.md)
+- [`free` ended a quiet run's coordinator](bugs/cluster/bug-free-ended-a-quiet-runs-coordinator.md)
+- [`free` filled the disks that it was to empty](bugs/cluster/bug-free-filled-the-disks-that-it-was-to-empty.md)
+- [`free` refused sound archives, and some remedies led nowhere](bugs/cluster/bug-free-refused-sound-archives-and-gave-dead-ends.md)
 - [Frequent checkpoints put off a move for ever](bugs/cluster/bug-frequent-checkpoints-put-off-a-move.md)
 - [Full disks were said to have lost the run](bugs/cluster/bug-full-disks-were-said-to-have-lost-the-run.md)
 - [Generated code under `cpu: free` got the host's random numbers](bugs/cluster/bug-generated-code-saw-the-host.md)
@@ -673,6 +678,7 @@ This page is written by tools/index-journal.
 - [`resume --as-new-run` did not find the old run's large files](bugs/files/bug-new-run-lost-the-sent-files.md)
 - [One disk filled while the cluster had room](bugs/files/bug-one-disk-filled-while-others-had-room.md)
 - [One entry that could not be unpacked lost every guest's files](bugs/files/bug-one-entry-loses-all-files.md)
+- [One file cost a whole fetch, and `collect` needed room for all files twice](bugs/files/bug-one-file-cost-a-whole-fetch.md)
 - [A missing file was also called an internal error](bugs/files/bug-other-version-was-called-an-internal-error.md)
 - [A padded zstd archive was refused](bugs/files/bug-padded-zstd-was-refused.md)
 - [A folder that was listed in pages lost names](bugs/files/bug-paged-listings-skipped-names.md)

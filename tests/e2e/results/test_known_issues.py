@@ -28,6 +28,7 @@ TESTS_OF = {
     "A wrapped server's excuses": ["a_wrapped_servers_failure_is_not_excused_by_chance"],
     "Short writes into a small buffer": ["a_small_buffer_is_as_slow_with_short_writes"],
     "Errors' order": ["a_long_name_or_a_device_is_refused_as_read_only"],
+    "Waits for a silent host": ["discard_waits_only_once_for_a_studys_silent_host"],
     "Hard links": ["the_hosts_hard_links_are_one_file"],
     "An uncovered append": ["it_uncovers_an_append_that_reached_the_disk_without_its_size"],
     "Wild pointers": ["a_wild_store_to_the_workers_data_faults"],
