@@ -46,3 +46,7 @@ Under `--disk 1600MB` and with no fault, there were two such moves and a slowdow
 
 This is not mended. The planner drops every plan that leaves a disk over 70% full for a checkpoint if another does not, whatever the price, because [a fast plan once kept a disk full](../../bugs/engine/bug-a-fast-plan-kept-a-disk-full.md).
 Raising that mark would only have put the move off. Left to try: expecting guests of one group to grow alike, and counting the packs that a parted plan fetches later.
+
+## The same on the mended code
+
+Written before a second cluster was started. **Does corvid-store still keep its digest through a lost host, now that room, packs, ledgers and stand-ins have changed, and how much room does it take?**
