@@ -18,7 +18,6 @@ Config parse_config(const std::string& json) try {
   return {.layer_digests = field<Words>(field(whole, "rootfs"), "diff_ids"),
           .entrypoint = field<Words>(config, "Entrypoint"),
           .command = field<Words>(config, "Cmd"),
-          .shell = field<Words>(config, "Shell"),
           .environment = field<Words>(config, "Env"),
           .user = field<std::string>(config, "User"),
           .working_folder = field<std::string>(config, "WorkingDir"),

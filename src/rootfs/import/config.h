@@ -22,7 +22,6 @@ struct Config {
   std::vector<std::string> layer_digests;  // Of the layers without their compression.
   std::vector<std::string> entrypoint;
   std::vector<std::string> command;
-  std::vector<std::string> shell;        // The words before a health check's script.
   std::vector<std::string> environment;  // As NAME=value.
   std::string user;
   std::string working_folder;

@@ -13,23 +13,22 @@ namespace simclock::scenario::compose {
 namespace {
 
 // Empty if there is no check.
-std::vector<std::string> command_of_test(const std::vector<std::string>& test, const rootfs::Config& image) {
+std::vector<std::string> command_of_test(std::vector<std::string> test) {
   if (test.empty() || test.front() == "NONE") {
     return {};
   }
   if ((test.front() != "CMD" && test.front() != "CMD-SHELL") || test.size() == 1) {
     throw InputError("a test that is a list is NONE, or else CMD or CMD-SHELL and a command");
   }
-  std::vector<std::string> command;
-  if (test.front() == "CMD-SHELL") {
-    command = image.shell.empty() ? std::vector<std::string>{"/bin/sh", "-c"} : image.shell;
+  if (test.front() == "CMD") {
+    return {test.begin() + 1, test.end()};
   }
-  command.insert(command.end(), test.begin() + 1, test.end());
-  return command;
+  test.front() = "-c";
+  test.insert(test.begin(), "/bin/sh");
+  return test;
 }
 
-void translate_health(Service& service, const rootfs::Config& image, KeyRules& rules) {
-  const rootfs::Config::Health& of_image = image.health;
+void translate_health(Service& service, const rootfs::Config::Health& of_image, KeyRules& rules) {
   const auto own = service.field.find("healthcheck");
   const auto find = [&](const char* key) { return own ? own->find(key) : std::nullopt; };
   if (own) {
@@ -40,7 +39,7 @@ void translate_health(Service& service, const rootfs::Config& image, KeyRules& r
     test = given->is_list() ? read_words(*given) : std::vector<std::string>{"CMD-SHELL", given->text()};
   }
   const Field source = find("test").value_or(service.field.find("image").value_or(service.field));
-  const auto command = source.blame([&] { return command_of_test(test.empty() ? of_image.test : test, image); });
+  const auto command = source.blame([&] { return command_of_test(test.empty() ? of_image.test : test); });
   if (command.empty() || (own && own->boolean_or("disable", false)) || own_key(service.field, "ready")) {
     return;
   }
@@ -156,7 +155,7 @@ class Dependencies {
 }  // namespace
 
 void translate_supervision(Service& service, KeyRules& rules) {
-  translate_health(service, service.image ? service.image->config() : rootfs::Config{}, rules);
+  translate_health(service, service.image ? service.image->config().health : rootfs::Config::Health{}, rules);
   translate_restart(service, rules);
   service.add(text_node(service.field, "expect", "warn"));
 }

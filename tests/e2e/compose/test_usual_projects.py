@@ -9,11 +9,12 @@ from support.layouts import Layout
 from support.projects import add_files, add_image, both_kinds, project, service, words_of
 
 
-def test_a_health_check_runs_in_the_images_shell(simclock):
+def test_a_health_check_does_not_run_in_the_images_shell(simclock):
+    """Docker does not give a container its image's SHELL."""
     layout = Layout(simclock.folder / "images/box")
     layout.list(layout.image(tar_of([]), config={"Shell": ["env", "OWN=yes", "sh", "-c"]}))
     services = {
-        "db": service("sleep 9", healthcheck={"test": "test $$OWN = yes", "interval": "1s", "retries": 1}),
+        "db": service("sleep 9", healthcheck={"test": 'test -z "$$OWN"', "interval": "1s", "retries": 1}),
         "s": service("echo up", depends_on={"db": {"condition": "service_healthy"}}),
     }
     assert words_of(simclock, project(services))["s"] == ["up"]
