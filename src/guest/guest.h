@@ -59,6 +59,8 @@ class Sink {
   virtual void still_running(Instant /*clock*/, bool /*has_spun*/) {}
   // The same, from a guest that gets on although its clock may stand still, and that only the host makes slow.
   virtual void held_up_by_host() {}
+  // The guest has done a piece of work that must end, though it moves no clock. So it is not stuck.
+  virtual void got_on() {}
 };
 
 // Takes what a guest left in its working folder. A folder comes before what it holds.

@@ -7,8 +7,8 @@
 
 **Cause:** a boot moves no clock, and only the boots for chores were exempt from the watch.
 
-**Fix:** every boot is.
+**Fix:** a boot's uses of disks and files count as progress.
 
 **Test:** `vms/test_vm_many_files.py::test_a_boot_that_fills_a_disk_is_not_stuck`.
 
-**Failed tries and cost:** a kernel that spins in its boot is no longer reported, as was so for chores already. No program of the user's runs then.
+**Failed tries and cost:** the first fix exempted every boot, which [hid hangs](bug-a-boot-that-hung-was-never-stuck.md).

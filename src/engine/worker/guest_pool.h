@@ -143,6 +143,7 @@ class GuestPool final : private guest::Sink {
   void failed(Instant at, std::string_view reason) override;
   void still_running(Instant clock, bool has_spun) override;
   void held_up_by_host() override { Desk::add_to(desk_.host_delays, 1); }
+  void got_on() override { desk_.beat(); }
 
   const guest::World& world_;
   const PlanLayout& layout_;

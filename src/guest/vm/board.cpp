@@ -246,6 +246,7 @@ void Board::serve() {
       case SIMCLOCK_FILE_SHARE:
       case SIMCLOCK_FILE_WRITTEN:
       case SIMCLOCK_FILE_READ: {
+        listener_.on_storage_used();
         const FileServer::Answer answer = files_.answer(request, payload);
         kernel_->reply({.time = static_cast<uint64_t>(answer.result)}, answer.payload);
         break;
@@ -293,10 +294,12 @@ void Board::serve() {
         kernel_->reply({.time = listener_.corruption_notes().has_unread_in(place_in(payload)) ? 1U : 0U});
         break;
       case SIMCLOCK_DISK_READ:
+        listener_.on_storage_used();
         disks_.store().file().read_into(request.time, buffers_in(payload), kernel_->memory());
         kernel_->reply({});
         break;
       case SIMCLOCK_DISK_WRITE:
+        listener_.on_storage_used();
         disks_.store().file().write_from(request.time, buffers_in(payload), kernel_->memory());
         kernel_->reply({});
         break;

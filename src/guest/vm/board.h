@@ -41,6 +41,7 @@ class Board {
     virtual void on_change(const simclock_change& change) = 0;
     virtual void on_notice(Instant at, const InitNotice& notice, ByteView bytes) = 0;
     virtual void on_remapping() = 0;
+    virtual void on_storage_used() = 0;  // One of the host's files, or a disk.
     virtual const scenario::Corruption& next_corruption() = 0;
     virtual guest::CorruptionNotes& corruption_notes() = 0;
 

@@ -41,6 +41,10 @@ class WorkersSink final : public guest::Sink {
     const Machine::WorkerScope scope;
     sink_.held_up_by_host();
   }
+  void got_on() override {
+    const Machine::WorkerScope scope;
+    sink_.got_on();
+  }
 
  private:
   guest::Sink& sink_;

@@ -349,7 +349,7 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
 
   // It takes none of the run's time.
   void boot_for_chore(BootPurpose purpose, std::string kept_sectors = {}) {
-    const Doing doing(Task::kHostFiles);  // With many files it takes long, and no program is stuck.
+    is_ready_ = false;
     scenario::Guest timed = spec();
     timed.clock.offset = settings_.clock.offset + guest::kUptimeAtStart + (now_ - kStart);
     is_synced_ = false;
@@ -423,7 +423,6 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
   }
 
   void boot() {
-    const Doing doing(Task::kHostFiles);  // It may copy large `files`, and no program runs yet.
     scenario::Guest timed = spec();
     timed.clock = settings_.clock;
     timed.cpu.quota_thousandths = settings_.quota_thousandths;
@@ -642,6 +641,13 @@ class VmGuest final : public HousedGuest, private Board::Listener, private kerne
 
   // The host's limit on mappings can make a second's computing last for minutes, and that is no fault of the program.
   void on_remapping() override { sink_->held_up_by_host(); }
+
+  // A boot moves no clock, and takes long if it has many files to copy or to keep.
+  void on_storage_used() override {
+    if (!is_ready_) {
+      sink_->got_on();
+    }
+  }
 
   void on_notice(Instant /*at*/, const InitNotice& notice, ByteView bytes) override {
     switch (notice.kind) {

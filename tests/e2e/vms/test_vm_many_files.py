@@ -1,7 +1,13 @@
 """Many files, or large ones, ask no more of a VM's memory and clock than they would of a real machine's."""
 
+import contextlib
+import os
+import signal
+from pathlib import Path
+
 import pytest
 
+from support.harness import family_of, wait_for
 from support.images import busybox_image, file
 from support.small_programs import compile_c
 
@@ -69,3 +75,32 @@ def test_a_boot_that_fills_a_disk_is_not_stuck(simclock):
         large.truncate(2 << 30)
     guest = {"mounts": {"/d": "seed"}, "disks": {"d": {"at": "/d"}}, "run": "stat -c %s /d/large"}
     assert run_vm(simclock, guest, stuck_timeout="2s").stdout("a") == f"{2 << 30}\n"
+
+
+def kernel_among(pids):
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{pid}/cmdline").read_bytes().startswith(b"linux\0"):
+                return pid
+    return None
+
+
+def make_spin(pid):
+    """Puts a jump to itself where the process is."""
+    os.kill(pid, signal.SIGSTOP)
+    wait_for(lambda: "T (stopped)" in Path(f"/proc/{pid}/status").read_text(), "the kernel to stop")
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        memory.seek(int(Path(f"/proc/{pid}/syscall").read_text().split()[-1], 16))
+        memory.write(b"\xeb\xfe")
+    os.kill(pid, signal.SIGCONT)
+
+
+def test_a_boot_that_hangs_is_stuck(simclock):
+    (simclock.folder / "seed").mkdir()
+    with open(simclock.folder / "seed/large", "wb") as large:
+        large.truncate(1 << 30)  # It makes the boot long.
+    guest = {"mounts": {"/d": "seed"}, "disks": {"d": {"at": "/d"}}, "run": ["sh", "-c", "while sleep 1; do :; done"]}
+    run = simclock.start({"duration": "99h", "guests": {"a": SMALL | guest}}, stuck_timeout="2s")
+    wait_for(lambda: kernel_among(family_of(run.process.pid)), "the kernel")
+    make_spin(kernel_among(family_of(run.process.pid)))
+    assert "without its clock moving" in run.wait(status=1).summary["reason"]
