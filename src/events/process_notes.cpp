@@ -41,9 +41,6 @@ bool take(std::string_view& note, std::string_view word, auto&... numbers) {
 }  // namespace
 
 std::string name_of(const scenario::Process& spec) {
-  if (spec.program.ends_with(scenario::kBundledCarrier)) {
-    return spec.arguments.front();  // It starts the program of that name.
-  }
   const std::string& program = spec.wrapped_program.empty() ? spec.program : spec.wrapped_program;
   return program.substr(program.rfind('/') + 1);
 }

@@ -7,9 +7,8 @@
 
 **Cause:** programs are looked up before the run, and one that could be seen then was preferred.
 
-**Fix:** if a copied folder comes earlier on the `PATH`, or several may have the program, the carrier is started under the program's name. It searches, and replaces
-itself with what it finds.
+**Fix:** in a guest that takes a copy, the `PATH` is searched again as each program starts.
 
 **Test:** `compose/test_whole_copies.py::test_a_command_is_sought_on_the_path_once_the_copy_has_arrived`, and the test after it.
 
-**Failed tries and cost:** `env` would do, but an image need not have it. Such a program is no longer checked before the run, and its start takes one more `execve`.
+**Failed tries and cost:** `env` would do, but an image need not have it. At first the carrier searched, which [hid failures](bug-a-program-that-could-not-start-passed.md).

@@ -4,8 +4,6 @@
 //
 //   simclock-carrier give FOLDER...
 //   simclock-carrier take [GUEST ADDRESS FOLDER over|for OWN_FOLDER]...
-//
-// Under any other name, it starts the program of that name. Which one that is may depend on what a copy has brought.
 
 #include <arpa/inet.h>
 #include <netinet/tcp.h>
@@ -17,7 +15,6 @@
 #include <array>
 #include <csignal>
 #include <cstring>
-#include <sstream>
 #include <thread>
 #include <vector>
 
@@ -25,7 +22,6 @@
 #include "base/file_descriptor.h"
 #include "guest/carrier/tree_stream.h"
 #include "guest/name_book.h"
-#include "scenario/guests/programs.h"
 
 namespace simclock::carrier {
 namespace {
@@ -123,25 +119,11 @@ void take(const Words& words) {
   }
 }
 
-// It looks on the PATH, and then in the working folder.
-[[noreturn]] void start_program(char** words) {
-  const char* search_path = std::getenv("PATH");
-  std::istringstream folders(std::string(search_path != nullptr ? search_path : scenario::kDefaultPath) + ":.");
-  errno = ENOENT;
-  for (std::string folder; (errno == ENOENT || errno == ENOTDIR || errno == EACCES) && getline(folders, folder, ':');) {
-    execv((std::filesystem::path(folder) / words[0]).c_str(), words);
-  }
-  throw_errno(std::string("start ") + words[0]);
-}
-
 }  // namespace
 }  // namespace simclock::carrier
 
 int main(int count, char** given) {
   using namespace simclock::carrier;
-  if (std::string_view(given[0]) != simclock::scenario::kBundledCarrier) {
-    or_exit([&] { start_program(given); });
-  }
   std::ignore = signal(SIGPIPE, SIG_IGN);
   or_exit([&] {
     const std::string_view verb = count > 2 ? given[1] : "";

@@ -11,6 +11,7 @@
 #include "guest/kernel/signals/signals.h"
 #include "guest/world.h"
 #include "scenario/guest_paths.h"
+#include "scenario/program_places.h"
 
 namespace simclock::kernel {
 namespace {
@@ -494,7 +495,9 @@ void Services::sweep(size_t process) {
 
 void Services::on_cannot_start(size_t process, int error) {
   if (process != check_) {
-    init_.fail("cannot run " + spec_of(process).program + ": " + strerrordesc_np(error));
+    const scenario::Process& spec = spec_of(process);
+    const bool is_sought = !scenario::places_of_program(init_.spec(), spec).empty();
+    init_.fail("cannot run " + (is_sought ? spec.arguments.front() : spec.program) + ": " + strerrordesc_np(error));
   }
 }
 

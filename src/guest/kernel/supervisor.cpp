@@ -22,6 +22,7 @@
 #include "guest/kernel/sysv/system_v.h"
 #include "guest/world.h"
 #include "scenario/guest_paths.h"
+#include "scenario/program_places.h"
 
 namespace simclock::kernel {
 namespace {
@@ -198,6 +199,7 @@ void Supervisor::start(size_t process) {
   }
   const Result<int> pid =
       spawn_process(kernel_, {AT_FDCWD, wanted.program, 0, wanted.arguments, wanted.environment},
+                    scenario::places_of_program(spec(), wanted),
                     wanted.is_carrier() ? scenario::User::root() : spec().user, scenario::bounds_of(spec(), wanted));
   last_pids_[process] = pid ? *pid : 0;
   if (!pid) {

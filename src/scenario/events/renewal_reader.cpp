@@ -198,15 +198,10 @@ void RenewalReader::read_programs(const Field& event, GuestId id, Renewal& renew
 }
 
 Process RenewalReader::further_process_in(const Guest& version, Process process) {
-  constexpr std::string_view kPath = "PATH=";
   process.environment = version.processes.front().environment;
   Budget::spend(bytes_in(process));
   if (!is_within(process.program, kBundleMount)) {
-    const auto path =
-        std::ranges::find_if(process.environment, [&](const std::string& each) { return each.starts_with(kPath); });
-    process.program =
-        programs_.find(process.arguments.front(),
-                       path == process.environment.end() ? kDefaultPath : path->substr(kPath.size()), version);
+    process.program = programs_.find(process.arguments.front(), search_path_of(process), version);
   }
   return process;
 }

@@ -85,22 +85,6 @@ bool shows_only_in_the_run(const fs::path& path, const Guest& guest, const Bundl
   return is_copied(guest, path);
 }
 
-// It looks for the program as that starts, when the copies have arrived.
-std::string carrier() { return fmt::format("{}/{}", kBundleMount, kBundledCarrier); }
-
-bool has_copy_before(const fs::path& installed, const std::string& search_path, const Guest& guest) {
-  std::vector<std::string> folders;
-  for (const fs::path folder : boost::split(folders, search_path, boost::is_any_of(":"))) {
-    if (folder / installed.filename() == installed) {
-      break;
-    }
-    if (is_copied(guest, (guest.working_folder / folder).lexically_normal())) {
-      return true;
-    }
-  }
-  return false;
-}
-
 std::optional<Candidate> as_guest_sees(const fs::path& written, const Guest& guest, const Bundle& bundle) {
   const fs::path path = guest.working_folder / written;
   const fs::path plain = path.lexically_normal();
@@ -183,10 +167,6 @@ std::string Programs::find(const std::string& word, const std::string& search_pa
   if (!bare && shows_only_in_the_run(in_guest, guest, bundle_)) {
     return in_guest;
   }
-  if (const auto installed = bare ? find_on_path(word, search_path) : std::nullopt;
-      installed && has_copy_before(*installed, search_path, guest)) {
-    return carrier();
-  }
   const std::string question = fmt::format("{}\n{}\n{}", word, search_path, source ? in_guest.string() : "");
   if (source && !(bare && (find_on_path(word, search_path) || is_file(bundle_.source_of(word))))) {
     check_runnable(*on_this_machine(*source), guest, bundle_);
@@ -212,25 +192,19 @@ std::string Programs::find_with_image(const std::string& word, const std::string
   }
   folders.emplace_back();
   std::optional<fs::path> unseen;
-  int copies = 0;  // Of the folders so far. Any of them may bring the program.
   for (const std::string& folder : folders) {
     const fs::path path = fs::path(guest.working_folder) / folder / word;
     const fs::path plain = path.lexically_normal();
     if (bundle_.is_link(bundled_at(guest, plain).value_or(""))) {
-      return copies > 0 ? carrier() : plain.native();
+      return plain;
     }
-    if (!unseen && shows_only_in_the_run(plain, guest, bundle_)) {
+    if (!unseen &&
+        (shows_only_in_the_run(plain, guest, bundle_) || is_copied(guest, GuestTree(guest, bundle_).resolve(path)))) {
       unseen = plain;
     }
     if (const auto found = as_guest_sees(path, guest, bundle_); found && (found->is_executable || folder.empty())) {
-      if (copies > 0) {
-        return carrier();
-      }
       check_runnable(*found, guest, bundle_);
       return word.find("..") == std::string::npos ? plain : path;
-    }
-    if (is_copied(guest, GuestTree(guest, bundle_).resolve(path))) {
-      unseen = ++copies > 1 ? fs::path(carrier()) : plain;
     }
   }
   const auto beside = word.starts_with('/') ? std::nullopt : on_this_machine(bundle_.source_of(word));

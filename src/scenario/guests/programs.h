@@ -5,11 +5,10 @@
 #include <utility>
 
 #include "scenario/guests/bundle.h"
+#include "scenario/program_places.h"
 #include "scenario/scenario.h"
 
 namespace simclock::scenario {
-
-inline constexpr const char* kDefaultPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 
 // Finds the program that a command's first word names, and bundles it unless guests can run it where it is.
 class Programs {

@@ -1,5 +1,8 @@
 """A folder that is handed on has all that Docker would show, and no more."""
 
+import tempfile
+from pathlib import Path
+
 import pytest
 
 from support.images import file
@@ -85,3 +88,36 @@ def test_a_copy_on_the_path_comes_before_the_hosts_program(simclock):
         "b": {"mounts": {"/env": {"copy": "a:/home/guest"}}, "env": {"PATH": "/env/bin:/usr/bin"}, "run": "date"},
     }
     assert simclock.run({"duration": "9s", "guests": guests}).stdout("b") == "copied\n"
+
+
+@both_kinds
+@pytest.mark.parametrize("command", ["missing", "tool"])
+def test_a_command_that_cannot_start_after_a_copy_fails_the_run(simclock, kind, command):
+    add_image(simclock, "box", file("usr/bin/tool", "#!/bin/sh\necho old", 0o755))
+    keys = {"environment": {"PATH": "/env/bin:/env/sbin:/usr/bin"}, "depends_on": {"setup": COMPLETED}}
+    services = {
+        "setup": service("mkdir /env/bin; cd /env/bin; echo '#!/gone/python' >tool; chmod +x tool", "v:/env"),
+        "s": service("", "v:/env:ro", command=command, **keys),
+    }
+    run = simclock.run(project(services, kind, volumes={"v": None}), images="images", status=1)
+    assert f"cannot run {command}: No such file" in run.summary["reason"]
+
+
+def test_a_program_that_guests_cannot_see_is_sent_though_a_copy_is_on_the_path(simclock):
+    with tempfile.TemporaryDirectory(dir="/tmp") as hidden:
+        Path(hidden, "date").write_text("#!/bin/sh\necho sent")
+        Path(hidden, "date").chmod(0o755)
+        taker = {"mounts": {"/env": {"copy": "a:/home/guest"}}, "env": {"PATH": f"/env/bin:{hidden}:/usr/bin"}}
+        guests = {"a": {"run": "mkdir bin"}, "b": taker | {"run": "date"}}
+        assert simclock.run({"duration": "9s", "guests": guests}).stdout("b") == "sent\n"
+
+
+@both_kinds
+def test_a_copied_working_folder_is_searched_after_a_copy_on_the_path(simclock, kind):
+    add_image(simclock, "box")
+    keys = {"environment": {"PATH": "/env/bin:/bin"}, "working_dir": "/env", "depends_on": {"setup": COMPLETED}}
+    services = {
+        "setup": service("printf '#!/bin/sh\\necho here' >/env/tool; chmod +x /env/tool", "v:/env"),
+        "s": service("", "v:/env:ro", command="tool", **keys),
+    }
+    assert words_of(simclock, project(services, kind, volumes={"v": None}))["s"] == ["here"]

@@ -19,6 +19,7 @@
 #include "guest/kernel/time/cpu_limits.h"
 #include "guest/kernel/time/process_timers.h"
 #include "guest/machine/machine.h"
+#include "scenario/program_places.h"
 
 namespace simclock::kernel {
 
@@ -276,8 +277,8 @@ void finish_exec(Thread& thread) {
   thread.step = Step::kRun;
 }
 
-Result<int> spawn_process(Kernel& kernel, ExecRequest request, const scenario::User& user,
-                          const scenario::Bounds& bounds) {
+Result<int> spawn_process(Kernel& kernel, ExecRequest request, const std::vector<std::string>& places,
+                          const scenario::User& user, const scenario::Bounds& bounds) {
   Thread& thread = kernel.processes().add_process();
   Process& process = thread.process();
   // As though a shell with job control had started it.
@@ -293,6 +294,13 @@ Result<int> spawn_process(Kernel& kernel, ExecRequest request, const scenario::U
     process.limits[resource] = {soft, hard};
   }
   watch_cpu_limits(process);
+  const auto has_program = [&](const std::string& place) {
+    const auto file = kernel.files().open_executable(process, AT_FDCWD, place, 0, FileSystem::Role::kProgram);
+    return file || !scenario::means_no_program(file.error().code);
+  };
+  if (const auto place = std::ranges::find_if(places, has_program); place != places.end()) {
+    request.path = *place;
+  }
   Result<ExecImage> image = find_image(process, std::move(request));
   if (const Status begun = image ? begin_exec(thread, std::move(*image)) : image.error(); !begun) {
     drop_process(thread);

@@ -24,8 +24,9 @@ struct ExecRequest {
 };
 
 // Makes a child of init that runs the program, as the guest's user. Returns its pid.
-Result<int> spawn_process(Kernel& kernel, ExecRequest request, const scenario::User& user,
-                          const scenario::Bounds& bounds);
+// The first of `places` that has an executable file is preferred to the request's path.
+Result<int> spawn_process(Kernel& kernel, ExecRequest request, const std::vector<std::string>& places,
+                          const scenario::User& user, const scenario::Bounds& bounds);
 
 // Step::kLoad.
 void finish_exec(Thread& thread);

@@ -8,6 +8,7 @@
 #include <sys/resource.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
+#include <sys/stat.h>
 #include <sys/timex.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -30,6 +31,7 @@
 #include "guest/vm/init/proc_files.h"
 #include "guest/vm/linux/board/wire.h"
 #include "scenario/guest_paths.h"
+#include "scenario/program_places.h"
 
 namespace simclock::vm {
 namespace {
@@ -59,6 +61,17 @@ bool take_on(const scenario::Bounds& bounds) {
   return std::ranges::all_of(bounds.limits, set_limit);
 }
 
+std::string program_of(const scenario::Guest& guest, const scenario::Process& process) {
+  for (const std::string& place : scenario::places_of_program(guest, process)) {
+    struct stat status {};
+    if (stat(place.c_str(), &status) == 0 ? S_ISREG(status.st_mode) && access(place.c_str(), X_OK) == 0
+                                          : !scenario::means_no_program(errno)) {
+      return place;
+    }
+  }
+  return process.program;
+}
+
 [[noreturn]] void become(const scenario::Guest& guest, uint32_t index, const scenario::Process& process,
                          const std::optional<ControlGroup>& group) {
   const scenario::User user = process.is_carrier() ? scenario::User::root() : guest.user;
@@ -80,7 +93,8 @@ bool take_on(const scenario::Bounds& bounds) {
   prctl(PR_SET_TIMERSLACK, kUsualTimerSlackNs);
   if ((!scenario::has_open_input(guest, process) || open_input(user)) && take_on(scenario::bounds_of(guest, process)) &&
       setgroups(user.groups.size(), user.groups.data()) == 0 && setgid(user.gid) == 0 && setuid(user.uid) == 0) {
-    execve(process.program.c_str(), pointers_to(process.arguments).data(), pointers_to(process.environment).data());
+    execve(program_of(guest, process).c_str(), pointers_to(process.arguments).data(),
+           pointers_to(process.environment).data());
   }
   notify({InitNotice::Kind::kCannotStart, index, static_cast<uint64_t>(errno)});
   _exit(1);
