@@ -446,6 +446,51 @@ TEST(OldDisks, ADetachedRunGoesOnFromAWholeHistoryIfTheLongerHasLostALog) {
   });
 }
 
+TEST(OldDisks, ALongerHistoryIsNotGivenUpForALogThatItsHostWasSlowToRead) {
+  for_each_seed(2, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    make_long(schedule);
+    schedule.guests.repeat = true;
+    schedule.audit.may_fork = true;
+    schedule.chance_of_a_trial = 0;
+    detach(schedule);
+    await_saving(schedule, 3);
+    const Disk::File snapshot = schedule.hosts[1]->disk.back_up();
+    schedule.crash(2);
+    schedule.run_until([&] { return schedule.ledger().announceable_until > records::start_of(80); });
+    schedule.cut_all_power();
+    schedule.roll_back(1, snapshot);
+    schedule.start_agent(1);
+    schedule.start_agent(2);
+    ASSERT_TRUE(schedule.run_until([&] { return schedule.ledger().members() == Hosts{1, 2}; }));
+    for (int commits = 0; commits < 12; ++commits) {
+      await_saving(schedule, 2);
+    }
+    schedule.cut_all_power();
+    std::ranges::for_each(Hosts{0, 1, 2}, [&](HostId host) { schedule.start_agent(host); });
+
+    // It has answered that it has the logs by the time that it first reads one.
+    Disk& disk = schedule.hosts[0]->disk;
+    bool has_hung = false;
+    disk.on_read = [&](const Inode& file) {
+      const auto is_it = [&](const auto& each) { return each.second.get() == &file; };
+      if (!has_hung && std::ranges::any_of(disk.files_under(Audit::run_folder() + "/records"), is_it)) {
+        has_hung = true;
+        disk.hangs_until = schedule.world.scheduler.now + 9s;
+      }
+    };
+    if (seed % 2 == 1) {
+      schedule.run_for(100ms);
+      schedule.resume();
+    }
+    EXPECT_TRUE(schedule.run_until([&] { return has_hung; }));
+    disk.on_read = [](const Inode&) {};
+    schedule.run_for(15s);
+    EXPECT_FALSE(has_set_a_history_aside(schedule, 0));
+    expect_collected(schedule, records::start_of(80));
+  });
+}
+
 // host1 passes a ledger on to host0, without the logs, and is rolled back. host2 has the other copy but never heard of
 // that ledger, so it cuts the logs back as it goes on with host1. Returns what is saved.
 Instant cut_logs_that_a_newer_ledger_names(Schedule& schedule) {
@@ -527,6 +572,97 @@ TEST(OldDisks, ALedgerThatSavedNoMoreAndHasLostALogGivesWayToAWholeOne) {
     }
     schedule.guests.time_for_interval = 4ms;
     schedule.expect_saved_to_the_end(resumed);
+  });
+}
+
+// As above, but the coordinators are deputies, and all the agents are down at the end.
+Instant cut_logs_of_a_detached_run(Schedule& schedule) {
+  make_long(schedule);
+  schedule.audit.may_fork = true;
+  schedule.chance_of_a_trial = 0;
+  detach(schedule);
+  await_saving(schedule, 3);
+  HostId restored = 0;
+  schedule.on_order = [&](const Order&) {
+    restored = std::ranges::find(schedule.hosts, &schedule.world.machine()) - schedule.hosts.begin();
+  };
+  await_saving(schedule, 3);
+  schedule.on_order = [](const Order&) {};
+  const HostId ahead = (restored + 1) % 3;
+  const HostId unaware = (restored + 2) % 3;
+  const Disk::File snapshot = schedule.hosts[restored]->disk.back_up();
+  schedule.kill_agent(ahead);
+  await_saving(schedule, 2);
+  await_saving(schedule, 2);
+  std::optional<Version> unheard;
+  schedule.on_order = [&, logs = schedule.ledger().logs_by_epoch.back().logs](const Order& order) {
+    if (const auto* commit = std::get_if<Commit>(&order.body);
+        commit != nullptr && !unheard && commit->ledger.logs_by_epoch.back().logs != logs) {
+      unheard = commit->ledger.version;
+      schedule.pause(*schedule.agents[unaware], 1h);
+    }
+  };
+  const auto version_on = [&](HostId host) { return Audit::vote_of(*schedule.hosts[host]).version(); };
+  EXPECT_TRUE(schedule.run_until([&] { return version_on(restored) == unheard; }));
+  schedule.on_order = [](const Order&) {};
+  schedule.kill_agent(restored);
+  schedule.kill_agent(unaware);
+  schedule.end_faults();
+  schedule.guests.gate = kStart;
+
+  schedule.delay_of = [](const Notice& notice) { return std::holds_alternative<Accepted>(notice.body) ? 1h : 0h; };
+  for (int tries = 0; tries < 2; ++tries) {
+    const Version before = version_on(ahead);
+    schedule.start_agent(ahead);
+    schedule.start_agent(restored);
+    EXPECT_TRUE(schedule.run_until([&] { return version_on(ahead) > before; }));
+    schedule.kill_agent(ahead);
+    schedule.kill_agent(restored);
+  }
+  schedule.delay_of = [](const Notice&) { return Duration{}; };
+  schedule.remove(ahead, "records/" + unheard.value().epoch.name());
+
+  schedule.roll_back(restored, snapshot);
+  schedule.start_agent(restored);
+  schedule.start_agent(unaware);
+  const uint64_t prunings = schedule.count<Prune>();
+  EXPECT_TRUE(schedule.run_until([&] { return schedule.count<Prune>() > prunings; }));
+  schedule.run_for(500ms);
+  schedule.kill_agent(restored);
+  schedule.kill_agent(unaware);
+  schedule.guests.gate = kNever;
+  EXPECT_GT(version_on(ahead), version_on(unaware));
+  const Vote newest = Audit::vote_of(*schedule.hosts[ahead]);
+  EXPECT_TRUE(std::ranges::any_of(newest.ledger().logs(), [&](const StoredFile& log) {
+    const Disk::File copy = schedule.hosts[unaware]->disk.find(Audit::run_folder() + '/' + log.name);
+    return !copy || hash64(as_view(copy->bytes.substr(0, log.length))) != log.checksum;
+  }));
+  return schedule.audit.saved_until();
+}
+
+// The hosts start, and may be slow to reach each other.
+void stop_before_a_takeover(Schedule& schedule, bool are_slow) {
+  for (HostId host = 0; host < 3; ++host) {
+    schedule.start_agent(host);
+    schedule.cut(*schedule.hosts[host], *schedule.hosts[(host + 1) % 3], are_slow ? 1s : 0s);
+  }
+  schedule.run_until([&] {
+    return std::ranges::all_of(schedule.agents, [&](const Process* each) { return schedule.listening.contains(each); });
+  });
+  EXPECT_EQ(schedule.finish(stop(schedule)).reason, "");
+}
+
+TEST(OldDisks, StopDoesNotPassOnALedgerThatHasLostALog) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(3, 3);
+    schedule.guests.repeat = false;
+    const Instant saved = cut_logs_of_a_detached_run(schedule);
+    stop_before_a_takeover(schedule, seed % 2 == 0);
+    const Summary& collected = schedule.finish(schedule.collect());
+    EXPECT_EQ(collected.status, "interrupted") << collected.reason;
+    EXPECT_GE(collected.saved_until_ns, to_ns(saved));
+    schedule.guests.time_for_interval = 4ms;
+    schedule.expect_saved_to_the_end(schedule.resume());
   });
 }
 

@@ -17,4 +17,6 @@
 
 **Deputies.** A command keeps out a host that has saved more, until the run has come as far. A deputy cannot, since the caretakers and `stop` know nothing of files, and would go on taking that host's ledger. So it takes the host in at once, and gives up a longer history only when all its hosts have answered without the log.
 
-**What is left.** `stop` knows nothing of files either. If it comes before any coordinator has judged the two ledgers, it can pass the broken one on to all hosts.
+**A second wrong guess.** A host that did not answer a read was taken to lack the log. [That gave up a whole history](../../bugs/cluster/bug-a-whole-history-was-given-up-for-a-slow-disk.md).
+
+**`stop`.** It knows nothing of files either, so [it waits for a deputy's choice](../../bugs/cluster/bug-stop-chose-between-two-histories.md). The wait is bounded, since `stop` must work for hosts that cannot reach each other. If no deputy has chosen by then, it can still pass on the broken ledger.

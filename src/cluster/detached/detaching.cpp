@@ -7,9 +7,11 @@
 #include "base/error.h"
 #include "cluster/coordinator/commands/existing_run.h"
 #include "cluster/coordinator/commands/follower.h"
+#include "cluster/coordinator/resuming/history_choice.h"
 #include "cluster/detached/deputy.h"
 #include "cluster/detached/onlooker.h"
 #include "cluster/detached/rack_check.h"
+#include "cluster/protocol/leader.h"
 
 namespace simclock::cluster {
 namespace {
@@ -295,12 +297,20 @@ bool stop_found_run(Onlooker&& onlooker) {
   const bool was_running = onlooker.custody().is_with_hosts();
   const CustodyChange without_coordinator =
       end_of_term(term, {.summary = to_json_text(Summary{.status = "interrupted", .reason = "interrupted"})});
+  // Only a coordinator can tell which of two histories has its files. To stop sooner would pass on either one's ledger.
+  const WallTime choice_due =
+      WallClock::now() + time_to_await_coordinator(found.ledger().charter.settings.host_timeout) / 2;
+  const auto awaits_choice_of_history = [&] {
+    const auto differs = [&](HostId host) { return may_be_of_other_history(found.votes().at(host), found.ledger()); };
+    return onlooker.custody().is_with_hosts() && !found.hindrance() && WallClock::now() < choice_due &&
+           std::ranges::any_of(electors_among(found.ledger(), voters_of(found.votes())), differs);
+  };
   while (onlooker.custody().term < term || onlooker.custody().is_with_hosts() ||
          !(found.is_custody_settled() || found.ledger().outcome)) {
     if (onlooker.has_given_up()) {
       throw NoQuorum(onlooker.describe_standstill() + ". The run may not have stopped");
     }
-    if (has_quorum() && !found.is_with_command() && !onlooker.ask_to_stop(term) &&
+    if (has_quorum() && !found.is_with_command() && !awaits_choice_of_history() && !onlooker.ask_to_stop(term) &&
         onlooker.commit(without_coordinator) == CustodyChange::Result::kCommitted) {
       break;
     }

@@ -2,10 +2,12 @@
 
 import contextlib
 import shutil
+import time
 
 import pytest
 
-from support.harness import Run, bytes_in, wait_for
+from support.harness import PATIENCE, Run, bytes_in, wait_for
+from support.open_bugs import on_the_way
 from support.recovering import run_to, until
 from support.rig import DESKS
 from support.tickers import TICKERS, check_result
@@ -222,6 +224,33 @@ def test_the_hosts_give_up_the_records_that_two_machines_keep(simclock, make_rig
     lines = rig.collect(one.dir).wait().stdout("g0").split()
     assert lines == [str(number + 1) for number in range(len(lines))] and lines
     one.verify()
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="freed logs go before the others have that ledger")
+def test_an_archive_serves_if_every_vote_is_lost_just_as_records_are_freed(simclock, make_rig):
+    with on_the_way():
+        rig = make_rig(2)
+        started = detach(rig, TALKERS)
+        run = started.summary["run"]
+        folders = [rig.data(host) / "runs" / run for host in rig.hosts]
+        wait_for(lambda: rig.collect(started.dir).wait(None).summary["saved_until_ns"] > 1e9, "some records")
+        first_log = max(folders[0].glob("records/*-host*.log"))
+        one = free_on(rig, "one", run)
+        other = start_free_on(rig, "other", run)
+        # The next ledger is logged within milliseconds, so there is no time to sleep.
+        deadline = time.monotonic() + PATIENCE
+        while first_log.exists():
+            assert time.monotonic() < deadline, "nothing is freed"
+        for agent in rig.agents.values():
+            agent.kill()
+        other.process.kill()
+        for host in rig.hosts:
+            rig.kill_agent(host)
+            for name in ("vote", "ledger"):
+                (folders[host] / name).unlink()
+        for host in rig.hosts:
+            rig.start_agent(host)
+    rig.collect(one.dir).wait(0)
 
 
 @contextlib.contextmanager

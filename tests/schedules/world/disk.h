@@ -81,8 +81,9 @@ class Disk {
   Duration added_sync_time{};
   uint64_t bytes_written_a_second = 0;  // By each thread. 0 if there is no limit.
   WallTime hangs_until;
-  double failure_chance = 0;   // Of each read, write and sync.
-  uint32_t syncs_to_fail = 0;  // The next so many that have bytes to write.
+  std::function<void(const Inode&)> on_read = [](const Inode&) {};  // Before it begins. It must let no time pass.
+  double failure_chance = 0;                                        // Of each read, write and sync.
+  uint32_t syncs_to_fail = 0;                                       // The next so many that have bytes to write.
   std::function<bool(const Inode&)> may_fail = [](const Inode&) { return true; };  // Only these count for that.
   bool has_been_harmed = false;  // Since it was made, by more than a power loss or a lack of room.
   bool has_lost_power = false;   // Since a test last cleared this.

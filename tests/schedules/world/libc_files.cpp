@@ -21,6 +21,7 @@ struct OpenFile final : Descriptor {
   OpenFile(Disk& disk, Disk::File inode, int flags) : disk(disk), inode(std::move(inode)), flags(flags) {}
 
   [[nodiscard]] long read_at(std::span<char> into, size_t at) const {
+    disk.on_read(*inode);
     if (const int error = inode->is_folder() ? -EISDIR : disk.begin_reading()) {
       return error;
     }

@@ -161,14 +161,15 @@ bool spread_proof(const Ledger& saved, const AddressBook& address_book, const st
   return (give_proof(lacks_proof) && give_proof(may_forget_proof)) || saved.saved_until <= saved.announceable_until;
 }
 
-bool any_host_gives(const StoredFile& log, const AddressBook& address_book, const std::vector<Contact>& contacts) {
+bool any_host_gives(const StoredFile& log, const AddressBook& address_book, const std::vector<Contact>& contacts,
+                    UnreadCopy unread) {
   return std::ranges::any_of(answering_hosts(contacts), [&](HostId host) {
     try {
       // It checks all of the log before it sends the last byte.
       return contacts[host].facts.inventory.contains(log.name) &&
              RemoteFiles(address_book).read(host, {log.name, log.length - 1, 1, log.checksum}, [](ByteView) {}, {});
     } catch (const NetworkError&) {
-      return false;
+      return unread == UnreadCopy::kMayBeWhole;
     }
   });
 }

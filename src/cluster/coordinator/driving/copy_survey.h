@@ -28,7 +28,11 @@ std::optional<CopySurvey> survey_copies(const Ledger& ledger, const Setup& setup
 // Returns false if that claim still rests on a single host.
 bool spread_proof(const Ledger& saved, const AddressBook& address_book, const std::vector<Contact>& contacts);
 
+// What to make of a host that lists a copy, and then stalls or is lost as it reads that.
+enum class UnreadCopy : uint8_t { kIsLost, kMayBeWhole };
+
 // Whether any of them can give the whole log, mended if need be.
-bool any_host_gives(const StoredFile& log, const AddressBook& address_book, const std::vector<Contact>& contacts);
+bool any_host_gives(const StoredFile& log, const AddressBook& address_book, const std::vector<Contact>& contacts,
+                    UnreadCopy unread = UnreadCopy::kIsLost);
 
 }  // namespace simclock::cluster

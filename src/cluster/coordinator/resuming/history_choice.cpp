@@ -23,13 +23,14 @@ class LossFinder {
   }
 
   // A log that another history has cut back ends with that one's ledger, so its length shows nothing.
-  [[nodiscard]] std::optional<std::string> lost_log(const Ledger& ledger, Instant begun_before) const {
+  [[nodiscard]] std::optional<std::string> lost_log(const Ledger& ledger, Instant begun_before,
+                                                    UnreadCopy unread) const {
     std::set<std::string> asked;
     for (const EpochLogs& epoch : ledger.logs_by_epoch) {
       const bool counts = epoch.from < begun_before && !ledger.shelf.has_freed(epoch.epoch);
       for (const StoredFile& log : counts ? epoch.logs : std::vector<StoredFile>{}) {
         if (const StoredFile& home = ledger.home_of(epoch.epoch, log);
-            asked.insert(home.name).second && !any_host_gives(home, address_book_, contacts_)) {
+            asked.insert(home.name).second && !any_host_gives(home, address_book_, contacts_, unread)) {
           return home.name;
         }
       }
@@ -39,7 +40,7 @@ class LossFinder {
 
   [[nodiscard]] std::optional<std::string> lost_file(const History& history) const {
     const std::vector<StoredFile> lost = holdings_.unclaimed(history.ledger.with_final_files(history.manifest.pieces));
-    return lost.empty() ? lost_log(history.ledger, kNever) : lost.front().name;
+    return lost.empty() ? lost_log(history.ledger, kNever, UnreadCopy::kIsLost) : lost.front().name;
   }
 
  private:
@@ -47,12 +48,6 @@ class LossFinder {
   const AddressBook& address_book_;
   Holdings holdings_;
 };
-
-// Hosts remove files once an epoch's first ledger is committed, which none of them need be able to prove.
-bool may_be_of_other_history(const Vote& vote, const Ledger& ledger) {
-  return is_of_other_history(vote, ledger) ||
-         (vote.accepted && !ledger.ancestors.empty() && !descends_from(ledger, {vote.version().epoch}));
-}
 
 bool has_more_than(const Ledger& other, const Vote& vote) {
   const Ledger own = proven_part_of(vote.ledger());
@@ -63,6 +58,11 @@ bool has_more_than(const Ledger& other, const Vote& vote) {
 }
 
 }  // namespace
+
+bool may_be_of_other_history(const Vote& vote, const Ledger& ledger) {
+  return is_of_other_history(vote, ledger) ||
+         (vote.accepted && !ledger.ancestors.empty() && !descends_from(ledger, {vote.version().epoch}));
+}
 
 std::optional<History> choose_history(const std::map<HostId, Vote>& votes, const RecordGatherer& gatherer) {
   std::map<HostId, Vote> fitting = votes;
@@ -111,7 +111,8 @@ std::optional<BrokenHistory> find_broken_history(const std::map<HostId, Vote>& v
   if (!broken.has_saved_more) {
     lost = finder.lost_file(first);
   } else if (have_parted(first.ledger, other->ledger)) {
-    lost = finder.lost_log(first.ledger, proven_part_of(other->ledger).saved_until);
+    // Saved records are given up only on their hosts' word.
+    lost = finder.lost_log(first.ledger, proven_part_of(other->ledger).saved_until, UnreadCopy::kMayBeWhole);
   }
   if (!lost || (!broken.has_saved_more && finder.lost_file(*other))) {
     return std::nullopt;

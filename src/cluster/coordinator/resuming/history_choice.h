@@ -18,6 +18,9 @@ std::optional<History> choose_history(const std::map<HostId, Vote>& votes, const
 // The same, for a command that commits nothing itself: it passes over ledgers that were only proposed.
 Ledger choose_saved_ledger(const std::map<HostId, Vote>& votes, const RecordGatherer& gatherer, const Summary& summary);
 
+// Hosts remove files once an epoch's first ledger is committed, which none of them need be able to prove.
+bool may_be_of_other_history(const Vote& vote, const Ledger& ledger);
+
 // The history that prevails, if it lacks a file and another is better to go on from.
 struct BrokenHistory {
   Hosts hosts;  // Their ledgers would prevail over the other's.
