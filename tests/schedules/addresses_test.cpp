@@ -150,5 +150,68 @@ TEST(SwappedAddresses, AResumeFindsAHostAtTheAddressOfOneThatWasAddedAndDrained)
   });
 }
 
+// The cluster file goes on lacking it.
+HostId add_unlisted_host(Schedule& schedule) {
+  const std::string file = schedule.cluster_file;
+  const HostId added = schedule.add_host();
+  schedule.cluster_file = file;
+  schedule.start_agent(added);
+  schedule.run_for(400ms);
+  EXPECT_EQ(schedule.finish(add(schedule, added)).reason, "");
+  return added;
+}
+
+// A plain `resume` goes on while that host is away, and must take it back later.
+void expect_return_after_resume(Schedule& schedule, Machine& desk, HostId away) {
+  resume_by_folder(schedule, desk);
+  schedule.run_for(10s);
+  await_saving(schedule, schedule.hosts.size() - 1);
+  schedule.start_agent(away);
+  EXPECT_TRUE(schedule.run_until([&] { return schedule.ledger().members().contains(away); }, 1min));
+}
+
+TEST(SwappedAddresses, AResumeKeepsCallingTheAddedAddressWhereAHostMayBeNow) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(4, 4);
+    schedule.chance_of_a_trial = 0;
+    schedule.guests.intervals = 400;
+    schedule.guests.time_for_interval = 500ms;
+    Command& run = schedule.run();
+    const HostId added = add_unlisted_host(schedule);
+    ++run.interrupts;
+    schedule.finish(run);
+    swap_addresses(schedule, seed % 4, added);
+    schedule.start_agent(added);
+    schedule.run_for(1s);
+    expect_return_after_resume(schedule, run.machine, seed % 4);
+  });
+}
+
+TEST(SwappedAddresses, AHostThatATakeoverPutsAtAnAddedAddressIsKeptByAResume) {
+  for_each_seed(4, [](uint64_t seed) {
+    Schedule schedule(4, 4);
+    schedule.chance_of_a_trial = 0;
+    schedule.guests.intervals = 400;
+    schedule.guests.time_for_interval = 500ms;
+    const Command& run = detach(schedule);
+    await_saving(schedule, 4);
+    const HostId added = add_unlisted_host(schedule);
+    const bool is_found = seed % 2 == 0;
+    for (Machine* host : schedule.hosts) {
+      schedule.world.cut_power(*host);
+    }
+    std::swap(schedule.hosts[0]->name, schedule.hosts[added]->name);
+    for (HostId host = is_found ? 0 : 1; host <= added; ++host) {
+      schedule.start_agent(host);
+    }
+    schedule.run_for(10s);
+    await_saving(schedule, is_found ? 5 : 4);
+    if (is_found) {
+      schedule.crash(0);
+    }
+    expect_return_after_resume(schedule, run.machine, 0);
+  });
+}
+
 }  // namespace
 }  // namespace simclock::schedules

@@ -106,6 +106,13 @@ HostAddress vacated_for(HostAddress taken, const std::vector<ListedHost>& before
   return {};
 }
 
+// Whether the cluster file may lack that address. Whichever host moves there must then be marked as added, or a plain
+// `resume` would take it for one that the user has left out.
+bool may_be_unlisted(const HostAddress& address, const std::vector<ListedHost>& chartered) {
+  const auto owner = std::ranges::find(chartered, address, &ListedHost::address);
+  return !address.host.empty() && (owner == chartered.end() || owner->was_added);
+}
+
 }  // namespace
 
 Site::Site(const fs::path& cluster_file, const fs::path& results, uint32_t local_hosts, std::string run)
@@ -376,9 +383,10 @@ std::vector<Contact> Site::arrange(std::vector<Contact> contacts, const std::vec
       host.is_spare = in_file[position].is_spare;
       host.was_added = false;
     }
-    host.was_added |= !in_file.empty() && position >= in_file.size() && known[position] &&
-                      host.address != address_book_.addresses[position];
-    host.address = address_book_.addresses[position];
+    const HostAddress& address = address_book_.addresses[position];
+    host.was_added |= position >= in_file.size() && known[position] && host.address != address &&
+                      (!in_file.empty() || may_be_unlisted(address, ledger_.charter.hosts));
+    host.address = address;
     by_number[number] = std::move(contacts[position]);
   }
   address_book_.addresses.clear();
@@ -455,12 +463,17 @@ std::vector<Contact> Site::survey_to_resume(Lineup lineup) {
     // A drained disk is remembered, so that it stays out wherever it turns up. Only a user leaves any other host out.
     for (HostId number = 0; number < chartered.size(); ++number) {
       const bool is_free = number >= contacts.size() || list_.hosts[number].address.host.empty();
-      if (ListedHost host = chartered[number]; is_free && (host.is_barred() || lineup == Lineup::kOfLedger)) {
-        if (std::ranges::count(list_.hosts, host.address, &ListedHost::address) > 0) {
-          host.address = host.is_barred() ? HostAddress{} : vacated_for(host.address, chartered, list_.hosts);
-        } else if (lineup != Lineup::kOfLedger && !host.was_added) {
-          host.address = {};
-        }
+      ListedHost host = chartered[number];
+      const bool is_displaced = std::ranges::count(list_.hosts, host.address, &ListedHost::address) > 0;
+      if (is_displaced) {
+        host.address = host.is_barred() ? HostAddress{} : vacated_for(host.address, chartered, list_.hosts);
+      } else if (lineup != Lineup::kOfLedger && !host.was_added) {
+        host.address = {};
+      }
+      const bool moves_to_added = is_displaced && may_be_unlisted(host.address, chartered);
+      host.was_added |= moves_to_added;
+      if (is_free && (host.is_barred() || lineup == Lineup::kOfLedger ||
+                      (lineup == Lineup::kOfRememberedFile && moves_to_added))) {
         contacts.resize(std::max<size_t>(contacts.size(), number + 1));
         list_.hosts.resize(contacts.size());
         list_.hosts[number] = std::move(host);
