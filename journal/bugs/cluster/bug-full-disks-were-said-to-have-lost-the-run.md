@@ -9,3 +9,6 @@ With all full, it said that no host that could join had the run's data, and advi
 The test is `test_full_disks_are_not_said_to_have_lost_the_run`.
 
 **Cost.** None. The run still waits for room, and does not read the copies on a full host.
+
+**The first fix missed a case,** which its tester found. If an empty host stood beside the full ones, it could join, and the advice was `--as-new-run` again.
+A run that is known to have passed time 0 now advises `resume` for as long as any host is absent. The test is `test_an_empty_host_beside_full_ones_brings_no_advice_to_start_again`.

@@ -139,8 +139,11 @@ void Leader::resume(std::optional<Instant> reached, std::optional<History> recal
   }
   const auto newest = newest_history(votes_at_start_);
   if (!newest) {
+    const bool absent_hosts_have_it =
+        reached.value_or(kStart) > kStart && roster_.connected() != roster_.where(&HostStanding::is_listed);
     return fail_for({Obstacle::Kind::kNoMajority, "no majority: no host that could join has this run's data"},
-                    ". If it was stopped as it began, `resume --as-new-run` starts it again");
+                    absent_hosts_have_it ? kResumeAdvice
+                                         : ". If it was stopped as it began, `resume --as-new-run` starts it again");
   }
   compare_histories(newest->ledger, votes_at_start_);
   if (verdict_) {

@@ -9,7 +9,7 @@ import pytest
 from support.harness import PROGRAMS, wait_for
 from support.recovering import until
 from support.lost_copies import stopped_at_a_checkpoint
-from support.tickers import TICKERS, check_result
+from support.tickers import TICKERS, check_result, checkpointed
 
 
 def test_guests_are_parted_before_they_fill_a_disk_though_no_checkpoint_is_due(simclock, make_rig):
@@ -168,3 +168,20 @@ def test_a_disk_that_another_program_fills_is_not_worth_the_checkpoint(simclock,
         filled_by_another_program(rig, 1)
     assert run.wait().digest == simclock.run(talkative(30)).digest
     assert min(recovery["resumed_from_ns"] for recovery in run.summary["recoveries"]) >= 5e9
+
+
+def test_an_empty_host_beside_full_ones_brings_no_advice_to_start_again(simclock, make_rig):
+    rig = make_rig(3)
+    with checkpointed(rig, cluster=rig.cluster_file([0, 1])) as run:
+        run.process.kill()
+        run.wait(status=None)
+    for host in (0, 1):
+        rig.kill_agent(host)
+        rig.fill_disk(host)
+        rig.start_agent(host)
+    refused = rig.resume(run.dir, host_timeout="1s").wait(1)
+    assert "free space" in refused.said and "`simclock resume` can go on" in refused.said
+    assert "--as-new-run" not in refused.said
+
+    rig.mend()
+    check_result(simclock, rig.resume(run.dir))
