@@ -7,7 +7,6 @@
 #include <CLI/CLI.hpp>
 #include <boost/algorithm/string.hpp>
 #include <iostream>
-#include <mutex>
 
 #include "base/deferred_signals.h"
 #include "base/disk_reserve.h"
@@ -45,21 +44,6 @@ struct FilesOptions {
 
 std::string count_of_files(uint64_t files, uint64_t bytes) {
   return fmt::format("{} file{} ({})", files, files == 1 ? "" : "s", scenario::format_bytes(bytes));
-}
-
-// One file at a time, or each might fail for the room that the others' beginnings take.
-records::FileSupply giving_up_what_does_not_fit(records::FileSupply supply) {
-  supply.copy = [copy = std::move(supply.copy), mutex = std::make_shared<std::mutex>()](
-                    const records::WantedFile& wanted, const FileDescriptor& into) {
-    const std::scoped_lock lock(*mutex);
-    try {
-      copy(wanted, into);
-    } catch (const std::system_error& error) {
-      is_lack_of_room(error) ? void(check_call(ftruncate(into.get(), 0), "cannot empty a guest's file")) : throw;
-      throw std::runtime_error(error.code().message());
-    }
-  };
-  return supply;
 }
 
 // The files that a command line is about.
@@ -150,7 +134,7 @@ class NamedFiles {
       unfetched = unpack_in(staging, guests, supply, false);
     } catch (const std::system_error& error) {
       is_lack_of_room(error) ? staging.empty_out() : throw;
-      unfetched = unpack_in(staging, guests, giving_up_what_does_not_fit(supply), true);
+      unfetched = unpack_in(staging, guests, supply, true);
     }
     std::vector<std::string> missing;
     missing.reserve(unfetched.size());
@@ -165,17 +149,16 @@ class NamedFiles {
     return missing;
   }
 
-  // `trusts_ids` saves the room for a second copy of what an earlier fetch has brought.
+  // If room `is_short`, it spares a second copy of what an earlier fetch has brought, and leaves out what does not fit.
   [[nodiscard]] std::vector<records::FileUnpacker::Missing> unpack_in(const Staging& staging,
                                                                       const std::set<GuestId>& guests,
-                                                                      records::FileSupply supply,
-                                                                      bool trusts_ids) const {
+                                                                      records::FileSupply supply, bool is_short) const {
     const auto root_of = [&](GuestId guest) { return staging.files() / place_of(guest); };
     std::ranges::for_each(guests, [&](GuestId guest) { fs::create_directories(root_of(guest)); });
-    records::FileUnpacker unpacker(root_of, std::move(supply));
+    using enum records::FileUnpacker::Misfit;
+    records::FileUnpacker unpacker(root_of, std::move(supply), is_short ? kIsLeftOut : kThrows);
     const auto add = [&](const LeftFile& file) {
-      trusts_ids&& records::is_in_place(staging.destination() / place_of(file.guest), file) ? void()
-                                                                                            : unpacker.add(file);
+      is_short&& records::is_in_place(staging.destination() / place_of(file.guest), file) ? void() : unpacker.add(file);
     };
     const auto add_contents = [&](const LeftFile& file, uint64_t offset, ByteView bytes) {
       includes(file, Chosen::kCopied) ? unpacker.add_contents(file, offset, bytes) : void();

@@ -10,6 +10,7 @@
 #include <array>
 
 #include "base/deferred_signals.h"
+#include "base/disk_reserve.h"
 #include "base/error.h"
 #include "base/parallel.h"
 #include "records/format/damaged_records.h"
@@ -31,20 +32,6 @@ void set_size(const FileDescriptor& file, uint64_t size) {
   check_call(ftruncate(file.get(), static_cast<off_t>(size)), "cannot set the size of a guest's file");
 }
 
-// Returns why the work failed, if that concerns just one entry.
-std::optional<std::string> attempt(const std::function<void()>& work) {
-  DeferredSignals::throw_if_pending();
-  try {
-    work();
-    return std::nullopt;
-  } catch (const std::system_error& error) {
-    return std::ranges::count(kErrorsOfAnEntry, error.code().value()) > 0 ? error.code().message() : throw;
-  } catch (const std::runtime_error& loss) {
-    DeferredSignals::throw_if_pending();
-    return loss.what();
-  }
-}
-
 }  // namespace
 
 bool is_in_place(const std::filesystem::path& root, const LeftFile& file) try {
@@ -55,7 +42,8 @@ bool is_in_place(const std::filesystem::path& root, const LeftFile& file) try {
   FolderCursor cursor(root);
   const EntryAt entry = cursor.locate(file.path);
   const auto status = entry.status();
-  return status && S_ISREG(status->st_mode) && static_cast<uint64_t>(status->st_size) == file.id.size &&
+  return status && S_ISREG(status->st_mode) && ((status->st_mode ^ file.mode) & S_IXUSR) == 0 &&
+         static_cast<uint64_t>(status->st_size) == file.id.size &&
          content_id_of(entry.open(O_RDONLY), file.id.size) == file.id;
 } catch (const std::system_error&) {
   return false;
@@ -84,6 +72,21 @@ FileDescriptor FileUnpacker::Cursor::reopen(const Place& place) {
 void FileUnpacker::Cursor::remove(const Place& place) {
   const EntryAt entry = locate(place);
   check_call(unlinkat(entry.folder, entry.name.c_str(), 0), "cannot remove " + entry.name);
+}
+
+std::optional<std::string> FileUnpacker::attempt(const std::function<void()>& work) const {
+  DeferredSignals::throw_if_pending();
+  try {
+    work();
+    return std::nullopt;
+  } catch (const std::system_error& error) {
+    const bool is_left_out = misfit_ == Misfit::kIsLeftOut && is_lack_of_room(error);
+    return is_left_out || std::ranges::count(kErrorsOfAnEntry, error.code().value()) > 0 ? error.code().message()
+                                                                                         : throw;
+  } catch (const std::runtime_error& loss) {
+    DeferredSignals::throw_if_pending();
+    return loss.what();
+  }
 }
 
 void FileUnpacker::add_contents(const LeftFile& file, uint64_t offset, ByteView bytes) {
@@ -230,7 +233,8 @@ std::vector<FileUnpacker::Missing> FileUnpacker::finish() {
       bytes = 0;
     }
   }
-  in_parallel(ends.size() - 1, kFillingThreads, [&](size_t batch, size_t) {
+  // Side by side, each file might be left out for the room that the others' beginnings take.
+  in_parallel(ends.size() - 1, misfit_ == Misfit::kIsLeftOut ? 1 : kFillingThreads, [&](size_t batch, size_t) {
     Cursor cursor(root_of_);
     for (const Job& job : std::span(jobs).subspan(ends[batch], ends[batch + 1] - ends[batch])) {
       job.namesakes != nullptr ? fill(cursor, *job.id, *job.namesakes) : fill_small(cursor, *job.id, *job.place);
@@ -240,16 +244,16 @@ std::vector<FileUnpacker::Missing> FileUnpacker::finish() {
   return std::move(missing_);
 }
 
-void FileUnpacker::make_copies(Cursor& cursor, const ContentId& id, const Equals& places) const {
+void FileUnpacker::make_copies(Cursor& cursor, const ContentId& id, const Equals& places) {
   const FileDescriptor original = cursor.locate(places.front()).open(O_RDONLY);
   const bool may_link = id.size > kMostCopiedBytes / (places.size() - 1);
   std::map<uint32_t, const Place*> whole_by_mode{{places.front().mode, &places.front()}};
-  for (const Place& place : std::span(places).subspan(1)) {
+  const auto make_copy = [&](const Place& place) {
     cursor.remove(place);
     FileDescriptor copy = cursor.create(place);
     // Where the file system has them, clones share their blocks until one is changed.
     if (ioctl(copy.get(), FICLONE, original.get()) == 0) {
-      continue;
+      return;
     }
     if (const auto whole = whole_by_mode.find(place.mode); may_link && whole != whole_by_mode.end()) {
       cursor.remove(place);
@@ -261,7 +265,7 @@ void FileUnpacker::make_copies(Cursor& cursor, const ContentId& id, const Equals
         const FileDescriptor linked = to.open(O_RDONLY);
         check_call(fstat(linked.get(), &status), "cannot look at " + to.name);
         check_call(fchmod(linked.get(), status.st_mode & ACCESSPERMS & ~kWriteBits), "cannot protect " + to.name);
-        continue;
+        return;
       }
       copy = cursor.create(place);
     }
@@ -271,6 +275,11 @@ void FileUnpacker::make_copies(Cursor& cursor, const ContentId& id, const Equals
     });
     set_size(copy, id.size);
     whole_by_mode[place.mode] = &place;
+  };
+  for (const Place& place : std::span(places).subspan(1)) {
+    if (const auto failure = attempt([&] { make_copy(place); })) {
+      give_up(cursor, place, *failure);
+    }
   }
 }
 

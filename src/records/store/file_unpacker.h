@@ -32,7 +32,7 @@ struct FileSupply {
   std::function<Position(const WantedFile&)> position_of = [](const WantedFile&) { return Position{}; };
 };
 
-// Whether the tree has a file of that name and id, which a fetch would only make again.
+// Whether the tree has a file of that name and id, executable if the guest's was, which a fetch would only make again.
 bool is_in_place(const std::filesystem::path& root, const LeftFile& file);
 
 // Makes folders, regular files and symbolic links. Other kinds hold no data, and are left out.
@@ -46,7 +46,10 @@ class FileUnpacker {
   };
   using RootOf = std::function<std::filesystem::path(GuestId)>;
 
-  FileUnpacker(RootOf root_of, FileSupply supply) : root_of_(std::move(root_of)), supply_(std::move(supply)) {}
+  enum class Misfit : uint8_t { kThrows, kIsLeftOut };  // An entry for which there is no room.
+
+  FileUnpacker(RootOf root_of, FileSupply supply, Misfit misfit = Misfit::kThrows)
+      : root_of_(std::move(root_of)), supply_(std::move(supply)), misfit_(misfit) {}
 
   // As replay_files calls them.
   void add_contents(const LeftFile& file, uint64_t offset, ByteView bytes);
@@ -84,15 +87,18 @@ class FileUnpacker {
     std::optional<std::pair<GuestId, FolderCursor>> in_;
   };
 
+  // Returns why the work failed, if that concerns just one entry.
+  std::optional<std::string> attempt(const std::function<void()>& work) const;
   void add_regular(const LeftFile& file, const Place& place);
   void give_up(Cursor& cursor, const Place& place, const std::string& why);
   [[nodiscard]] std::vector<Equals> sort_by_location(const ContentId& id, const std::vector<Place>& places) const;
   void fill(Cursor& cursor, const ContentId& id, const Namesakes& namesakes);
   void fill_small(Cursor& cursor, const ContentId& id, const Place& place);
-  void make_copies(Cursor& cursor, const ContentId& id, const Equals& places) const;
+  void make_copies(Cursor& cursor, const ContentId& id, const Equals& places);
 
   RootOf root_of_;
   FileSupply supply_;
+  Misfit misfit_;
   Cursor cursor_{root_of_};
   // Of the entry that is being added.
   FileDescriptor file_;

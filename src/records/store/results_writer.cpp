@@ -322,12 +322,30 @@ struct ResultsWriter::State final : RecordVisitor {
     };
     FileChoice(folder(), manifest, keeps).replay_copied(add, std::bind_front(&FileUnpacker::add_contents, &unpacker));
     missing_files.clear();
+    std::map<std::pair<GuestId, std::string>, std::string> unreplaced;
     for (const auto& [guest, path, why] : unpacker.finish()) {
       // One from an earlier time stays.
-      if (!has_entry(aside(guest).replace_extension(), path)) {
+      if (has_entry(aside(guest).replace_extension(), path)) {
+        unreplaced[{guest, path}] = why;
+      } else {
         missing_files.push_back(fmt::format("guests/{}/files/{} could not be written: {}", guests[guest], path, why));
       }
     }
+    unreplaced.empty() ? void() : note_changed_files(unreplaced);
+  }
+
+  // Of those that could not be fetched again, each with the reason.
+  void note_changed_files(const std::map<std::pair<GuestId, std::string>, std::string>& unreplaced) {
+    const auto check = [&](const LeftFile& file) {
+      const bool is_fetched =
+          file.contents == LeftFile::Contents::kOnHosts || file.contents == LeftFile::Contents::kAsSent;
+      const auto found = unreplaced.find({file.guest, file.path});
+      if (is_fetched && found != unreplaced.end() && !is_in_place(aside(file.guest).replace_extension(), file)) {
+        missing_files.push_back(fmt::format("guests/{}/files/{} has changed, and could not be written again: {}",
+                                            guests[file.guest], file.path, found->second));
+      }
+    };
+    FileChoice(folder(), manifest, keeps).replay_copied(check, [](const LeftFile&, uint64_t, ByteView) {});
   }
 
   // Files from an earlier time are compared byte by byte if there is room for all of them twice, and else by their ids.

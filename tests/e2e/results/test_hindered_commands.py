@@ -1,5 +1,6 @@
 """`files`, `collect` and `discard` on full disks, after an interruption, and without what they look for first."""
 
+import contextlib
 import json
 import select
 import shutil
@@ -62,6 +63,45 @@ def test_a_fetch_brings_what_fits_and_later_the_rest(make_rig):
     rig.resize_disk(2, "14m")
     finished(at_desk(rig, "files", run.dir, "--out", out))
     assert len(sound_files(seen)) == 3 and len(list(seen.iterdir())) == 3
+
+
+def test_a_fetch_brings_one_of_two_equal_files_if_only_one_fits(make_rig):
+    rig = rig_with_a_spare_disk(make_rig)
+    twins = {"keep": "none", "run": ["sh", "-c", f"head -c {SIZE} /dev/urandom >one; cp one two; echo hi >small"]}
+    run = rig.start({"duration": "60s", "guests": {"db": twins}}).wait()
+    out, seen = on_disk(rig, 2, "out")
+    rig.resize_disk(2, "6m")
+    said = finished(at_desk(rig, "files", run.dir, "--out", out), 1)
+    assert said.count("could not be fetched: No space left") == 1
+    assert sorted(file.stat().st_size for file in seen.rglob("*") if file.is_file()) == [3, SIZE]
+
+
+def test_a_fetch_with_little_room_replaces_a_file_of_the_wrong_mode(make_rig):
+    rig = rig_with_a_spare_disk(make_rig)
+    run = rig.start(writers("none")).wait()
+    out, seen = on_disk(rig, 2, "out")
+    rig.resize_disk(2, "18m")
+    finished(at_desk(rig, "files", run.dir, "--out", out))
+    mode = (seen / "db1/data").stat().st_mode
+    (seen / "db1/data").chmod(0o755)
+    finished(at_desk(rig, "files", run.dir, "--out", out))
+    assert (seen / "db1/data").stat().st_mode == mode and len(sound_files(seen)) == 3
+
+
+def test_collect_names_a_damaged_file_that_the_hosts_have_lost_too(make_rig):
+    rig = make_rig(2)
+    run = rig.start(writers("all")).wait()
+    for host in rig.hosts:
+        for pack in live_glob(rig.data(host), "runs/*/files/*/pack-*"):
+            pack.unlink()
+    damaged = run.dir / "guests/db1/files/data"
+    sound = damaged.read_bytes()
+    damaged.write_bytes(sound[::-1])
+    said = finished(rig.collect(run.dir), 1)
+    assert "db1/files/data has changed" in said and "db0/files" not in said and damaged.read_bytes() == sound[::-1]
+    damaged.write_bytes(sound)
+    finished(rig.collect(run.dir))
+    assert run.summary["status"] == "completed"
 
 
 def test_a_file_that_cannot_be_put_in_place_costs_only_itself(make_rig):
@@ -153,6 +193,54 @@ def test_a_detached_run_whose_majority_is_gone_for_good_can_be_discarded(simcloc
         wait_for(lambda: "gone for good" in discard(rig.file).said, "the last host to see that it is alone", 10)
         assert live_glob(rig.data(0), "runs/*")
         wait_for(lambda: discard(rig.cluster_file([0])).status == 0, "it to be discarded", 10)
+    assert not live_glob(rig.data(0), "runs/*")
+
+
+@contextlib.contextmanager
+def without_its_added_majority(simclock, make_rig):
+    """A detached run that began on two hosts. Three more were added, and have since been killed."""
+    with simclock.held_at(1):
+        rig = make_rig(5)
+        rig.file = rig.cluster_file([0, 1])
+        run = rig.start(TICKERS, detach=True, host_timeout="1h").wait()
+        for host in (2, 3, 4):
+            finished(at_desk(rig, "hosts", run.dir, "add", f"{rig.address(host)}:{PORT}"))
+        # Restarted, the first two are surely no longer at work.
+        for host in range(5):
+            rig.kill_agent(host)
+        for host in (0, 1):
+            rig.start_agent(host)
+        yield rig, run
+
+
+def test_a_file_that_never_had_the_added_hosts_does_not_give_them_up(simclock, make_rig):
+    with without_its_added_majority(simclock, make_rig) as (rig, run):
+        copy = shutil.copy(rig.file, simclock.fresh_path("copy"))
+        for folder, file in ((run.dir, copy), (simclock.fresh_path("none"), rig.file)):
+            discard = rig.command("discard", folder, None, yes=True, cluster=file, run=run.summary["run"])
+            assert "is going on" in finished(discard, 2)
+        assert live_glob(rig.data(0), "runs/*") and live_glob(rig.data(1), "runs/*")
+
+
+@open_bug("no cluster file can say that an added host is gone")
+def test_a_detached_run_whose_added_majority_is_gone_for_good_can_be_discarded(simclock, make_rig):
+    with on_the_way(), without_its_added_majority(simclock, make_rig) as (rig, run):
+        file = rig.cluster_file([0, 1])
+        for _ in range(2):
+            rig.command("discard", run.dir, None, yes=True, cluster=file).wait(None)
+    assert not live_glob(rig.data(0), "runs/*")
+
+
+@open_bug("a host that went on alone counts as able to go on, though its restart has barred it")
+def test_a_detached_run_whose_last_host_has_restarted_can_be_discarded(simclock, make_rig):
+    with on_the_way(), simclock.held_at(1):
+        rig = make_rig(2)
+        run = rig.start(TICKERS, detach=True, host_timeout="1s").wait()
+        rig.kill_agent(1)
+        wait_for(lambda: finished(rig.collect(run.dir)) and run.hosts[1]["state"] == "lost", "host0 to go on alone")
+        rig.kill_agent(0)
+        rig.start_agent(0)
+        rig.command("discard", run.dir, None, yes=True, cluster=rig.cluster_file([0])).wait(None)
     assert not live_glob(rig.data(0), "runs/*")
 
 

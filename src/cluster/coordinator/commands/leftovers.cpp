@@ -31,7 +31,8 @@ bool is_in_file(const Site& site, const HostAddress& address) {
 
 // A host that missed the run's end, and then its discarding, still has a ledger that leaves the run to the hosts.
 // So has one that was upgraded, but it takes no part in a run of another build.
-// Silent hosts may be running it among themselves, unless the user has said that they are gone.
+// Silent hosts may be running it among themselves, unless the user has said that they are gone. A file cannot say
+// that of an added host, since none need list it.
 bool may_go_on_by_itself(const Site& site, const std::vector<Contact>& contacts, bool are_silent_gone = false) {
   const Ledger& ledger = site.ledger();
   if (!ledger.custody.is_with_hosts() || ledger.outcome) {
@@ -43,7 +44,8 @@ bool may_go_on_by_itself(const Site& site, const std::vector<Contact>& contacts,
   size_t upgraded = 0;
   for (const HostId host : voters) {
     const bool answers = host < contacts.size() && contacts[host].channel;
-    if (answers ? contacts[host].facts.inventory.empty() : are_silent_gone) {
+    const bool was_added = host < ledger.charter.hosts.size() && ledger.charter.hosts[host].was_added;
+    if (answers ? contacts[host].facts.inventory.empty() : are_silent_gone && !was_added) {
       ++gone;
     } else if (answers && build && build != contacts[host].facts.build) {
       ++upgraded;
