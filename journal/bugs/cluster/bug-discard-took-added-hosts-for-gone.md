@@ -6,7 +6,7 @@
 
 **The cause.** The fix for runs without a majority took any file but the folder's for the user's word that the silent hosts were gone. But no file need list an added host, so its absence says nothing.
 
-**The fix.** A silent host that was added never counts as gone when `discard` judges whether the run may go on. Giving it up at a second try was rejected, since a script that merely tries again would then remove the run.
+**The fix.** Only a silent host that the run began on counts as gone when `discard` judges whether the run may go on. The first try spared only what `hosts add` had added, but hosts that a later `resume --cluster` had brought were lost in the same way. Giving a host up at a second try was rejected, since a script that merely tries again would then remove the run.
 
 **The test.** `test_a_file_that_never_had_the_added_hosts_does_not_give_them_up`.
 

@@ -8,6 +8,8 @@ import socket
 from pathlib import Path
 from random import Random
 
+import pytest
+
 from support.harness import Run, live_glob, wait_for
 from support.local_cluster import start_agent, start_cluster
 from support.open_bugs import on_the_way, open_bug
@@ -197,12 +199,15 @@ def test_a_detached_run_whose_majority_is_gone_for_good_can_be_discarded(simcloc
 
 
 @contextlib.contextmanager
-def without_its_added_majority(simclock, make_rig):
+def without_its_added_majority(simclock, make_rig, added_by="hosts"):
     """A detached run that began on two hosts. Three more were added, and have since been killed."""
     with simclock.held_at(1):
         rig = make_rig(5)
         rig.file = rig.cluster_file([0, 1])
         run = rig.start(TICKERS, detach=True, host_timeout="1h").wait()
+        if added_by == "resume":
+            finished(at_desk(rig, "stop", run.dir))
+            finished(rig.resume(run.dir, cluster=rig.cluster_file(range(5)), detach=True))
         for host in (2, 3, 4):
             finished(at_desk(rig, "hosts", run.dir, "add", f"{rig.address(host)}:{PORT}"))
         # Restarted, the first two are surely no longer at work.
@@ -213,8 +218,9 @@ def without_its_added_majority(simclock, make_rig):
         yield rig, run
 
 
-def test_a_file_that_never_had_the_added_hosts_does_not_give_them_up(simclock, make_rig):
-    with without_its_added_majority(simclock, make_rig) as (rig, run):
+@pytest.mark.parametrize("added_by", ["hosts", "resume"])
+def test_a_file_that_never_had_the_added_hosts_does_not_give_them_up(simclock, make_rig, added_by):
+    with without_its_added_majority(simclock, make_rig, added_by) as (rig, run):
         copy = shutil.copy(rig.file, simclock.fresh_path("copy"))
         for folder, file in ((run.dir, copy), (simclock.fresh_path("none"), rig.file)):
             discard = rig.command("discard", folder, None, yes=True, cluster=file, run=run.summary["run"])
@@ -237,7 +243,8 @@ def test_a_detached_run_whose_last_host_has_restarted_can_be_discarded(simclock,
         rig = make_rig(2)
         run = rig.start(TICKERS, detach=True, host_timeout="1s").wait()
         rig.kill_agent(1)
-        wait_for(lambda: finished(rig.collect(run.dir)) and run.hosts[1]["state"] == "lost", "host0 to go on alone")
+        hosts = rig.data(0) / "runs" / run.summary["run"] / "coordinator/hosts.json"
+        wait_for(lambda: hosts.exists() and '"lost"' in hosts.read_text(), "host0 to go on alone", 20)
         rig.kill_agent(0)
         rig.start_agent(0)
         rig.command("discard", run.dir, None, yes=True, cluster=rig.cluster_file([0])).wait(None)

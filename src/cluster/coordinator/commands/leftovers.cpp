@@ -19,8 +19,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::optional<uint64_t> build_of_run(const Site& site, const std::vector<Contact>& contacts) try {
-  return site.fetch_setup(contacts).build;
+std::optional<Setup> setup_of_run(const Site& site, const std::vector<Contact>& contacts) try {
+  return site.fetch_setup(contacts);
 } catch (const RunNotFound&) {
   return std::nullopt;
 }
@@ -32,22 +32,23 @@ bool is_in_file(const Site& site, const HostAddress& address) {
 // A host that missed the run's end, and then its discarding, still has a ledger that leaves the run to the hosts.
 // So has one that was upgraded, but it takes no part in a run of another build.
 // Silent hosts may be running it among themselves, unless the user has said that they are gone. A file cannot say
-// that of an added host, since none need list it.
+// that of a host that joined later, since it may be older than that.
 bool may_go_on_by_itself(const Site& site, const std::vector<Contact>& contacts, bool are_silent_gone = false) {
   const Ledger& ledger = site.ledger();
   if (!ledger.custody.is_with_hosts() || ledger.outcome) {
     return false;
   }
   const Hosts voters = hosts_of(ledger.electorates.back());
-  const std::optional<uint64_t> build = build_of_run(site, contacts);
+  const std::optional<Setup> setup = setup_of_run(site, contacts);
   size_t gone = 0;
   size_t upgraded = 0;
   for (const HostId host : voters) {
     const bool answers = host < contacts.size() && contacts[host].channel;
-    const bool was_added = host < ledger.charter.hosts.size() && ledger.charter.hosts[host].was_added;
-    if (answers ? contacts[host].facts.inventory.empty() : are_silent_gone && !was_added) {
+    const bool is_founder =
+        setup && host < setup->hosts && host < ledger.charter.hosts.size() && !ledger.charter.hosts[host].was_added;
+    if (answers ? contacts[host].facts.inventory.empty() : are_silent_gone && is_founder) {
       ++gone;
-    } else if (answers && build && build != contacts[host].facts.build) {
+    } else if (answers && setup && setup->build != contacts[host].facts.build) {
       ++upgraded;
     }
   }
