@@ -244,7 +244,7 @@ def test_a_detached_run_whose_last_host_has_restarted_can_be_discarded(simclock,
         run = rig.start(TICKERS, detach=True, host_timeout="1s").wait()
         rig.kill_agent(1)
         hosts = rig.data(0) / "runs" / run.summary["run"] / "coordinator/hosts.json"
-        wait_for(lambda: hosts.exists() and '"lost"' in hosts.read_text(), "host0 to go on alone", 20)
+        wait_for(lambda: hosts.exists() and json.loads(hosts.read_text())[0]["guests"] == 4, "host0 to go on alone")
         rig.kill_agent(0)
         rig.start_agent(0)
         rig.command("discard", run.dir, None, yes=True, cluster=rig.cluster_file([0])).wait(None)
