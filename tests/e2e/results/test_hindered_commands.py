@@ -237,7 +237,10 @@ def test_a_detached_run_whose_added_majority_is_gone_for_good_can_be_discarded(s
     assert not live_glob(rig.data(0), "runs/*")
 
 
-@open_bug("a host that went on alone counts as able to go on, though its restart has barred it")
+# Not strict, since the restart races with the host's vote to go on alone.
+@pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="a restarted host that went on alone counts as able to go on"
+)
 def test_a_detached_run_whose_last_host_has_restarted_can_be_discarded(simclock, make_rig):
     with on_the_way(), simclock.held_at(1):
         rig = make_rig(2)
