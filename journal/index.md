@@ -321,6 +321,7 @@ This page is written by tools/index-journal.
 - [A repeat from time 0 removed the only way on](bugs/cluster/bug-a-repeat-removed-the-only-way-on.md)
 - [A container's restart kept additions to /etc/hosts](bugs/cluster/bug-a-restart-kept-additions-to-hosts.md)
 - [A restarted coordinator drained itself for ever](bugs/cluster/bug-a-restarted-coordinator-drained-itself-for-ever.md)
+- [A resume forgot a host at an added address](bugs/cluster/bug-a-resume-forgot-a-host-at-an-added-address.md)
 - [A `resume` lost to the coordinator that it had stopped](bugs/cluster/bug-a-resume-lost-to-the-coordinator-that-it-stopped.md)
 - [A `resume` was outbid by the recovery that it had caused](bugs/cluster/bug-a-resume-was-outbid-by-a-recovery.md)
 - [A resumed run kept a warning of too few copies](bugs/cluster/bug-a-resumed-run-kept-a-warning-of-too-few-copies.md)
@@ -351,6 +352,7 @@ This page is written by tools/index-journal.
 - [A takeover forgot the settings, and the hosts' names and roles](bugs/cluster/bug-a-takeover-forgot-the-settings.md)
 - [A volume counted without its logs](bugs/cluster/bug-a-volume-counted-without-its-logs.md)
 - [A detached run that only had to wait was ended](bugs/cluster/bug-a-waiting-run-was-ended.md)
+- [A whole history was given up for a slow disk](bugs/cluster/bug-a-whole-history-was-given-up-for-a-slow-disk.md)
 - [A wiped host's copy still counted](bugs/cluster/bug-a-wiped-hosts-copy-still-counted.md)
 - [Records that were never saved bound the epochs after them](bugs/cluster/bug-abandoned-ending-becomes-the-result.md)
 - [An abridged repeat leapt past its end, and lost records that were called saved](bugs/cluster/bug-abridged-repeat-leapt-past-its-end.md)
@@ -415,6 +417,7 @@ This page is written by tools/index-journal.
 - [`discard` left three kinds of data on the hosts](bugs/cluster/bug-discard-left-runs-behind.md)
 - [`discard` never gave up an added member](bugs/cluster/bug-discard-never-gave-up-an-added-member.md)
 - [`discard` took a half upgraded run for stopped](bugs/cluster/bug-discard-took-a-half-upgraded-run-for-stopped.md)
+- [`discard` took silent added hosts for gone, and removed a run that was going on](bugs/cluster/bug-discard-took-added-hosts-for-gone.md)
 - [`discard` waited for a host that was gone for good](bugs/cluster/bug-discard-waited-for-a-host-that-was-gone-for-good.md)
 - [`--disk` missed a coordinator's folder and sent files](bugs/cluster/bug-disk-limit-missed-the-coordinator-and-sent-files.md)
 - [A disk that another program had filled was taken for the run's doing, and the other way round](bugs/cluster/bug-disk-that-others-filled-was-taken-for-the-runs-doing.md)
@@ -515,6 +518,7 @@ This page is written by tools/index-journal.
 - [One host whose workers always stalled held the run for ever longer](bugs/cluster/bug-stalling-host-held-the-run.md)
 - [`stop` and `hosts` missed a moved study's hosts](bugs/cluster/bug-stop-and-hosts-missed-a-moved-studys-hosts.md)
 - [Stop called a running run not running](bugs/cluster/bug-stop-called-a-running-run-not-running.md)
+- [`stop` chose between two histories](bugs/cluster/bug-stop-chose-between-two-histories.md)
 - [Stop waited for a run that had been resumed](bugs/cluster/bug-stop-waited-for-the-next-term.md)
 - [Summaries said what no longer held](bugs/cluster/bug-summaries-said-what-no-longer-held.md)
 - [The storm's audit blamed `attach` for output that a power loss had taken](bugs/cluster/bug-the-audit-blamed-attach-for-a-power-loss.md)
@@ -616,6 +620,7 @@ This page is written by tools/index-journal.
 - [An earlier release's equal files could not be fetched](bugs/files/bug-an-earlier-releases-equal-files-could-not-be-fetched.md)
 - [An emptied disk kept an old second place](bugs/files/bug-an-emptied-disk-kept-an-old-second-place.md)
 - [An emptied volume was filled from the old image](bugs/files/bug-an-emptied-volume-was-filled-from-the-old-image.md)
+- [With little room, an equal file cost a whole fetch, and a wrong mode stayed](bugs/files/bug-an-equal-file-cost-a-whole-fetch.md)
 - [A mapped file that was larger than the cache gave SIGBUS on a sound disk](bugs/files/bug-an-evicted-page-was-taken-for-a-failed-read.md)
 - [An old disk and an empty one saved a second history](bugs/files/bug-an-old-disk-and-an-empty-one-saved-a-second-history.md)
 - [An upgrade kept the old program](bugs/files/bug-an-upgrade-kept-the-old-program.md)
@@ -626,6 +631,7 @@ This page is written by tools/index-journal.
 - [A call got the bytes of a mapped page that the disk failed to read](bugs/files/bug-calls-read-pages-that-the-disk-cannot.md)
 - [Writes kept set-id bits, and two smaller differences](bugs/files/bug-changes-lacked-side-effects.md)
 - [A truncation landed in the middle of a write](bugs/files/bug-changes-landed-inside-a-write.md)
+- [`collect` exited with 0 and left a damaged file](bugs/files/bug-collect-passed-over-a-damaged-file.md)
 - [`collect` removed what a user had put beside a guest's files](bugs/files/bug-collect-removed-a-users-files.md)
 - [A check's command passed a folder that lacked a file](bugs/files/bug-command-judged-a-damaged-folder.md)
 - [An agent's data was open to every user, and it took a folder that another user owned](bugs/files/bug-data-folder-open-to-others.md)
@@ -1019,6 +1025,7 @@ This page is written by tools/index-journal.
 - [A later fault rewrote an earlier start, where either had a `when`](bugs/scenario/bug-a-later-fault-rewrote-a-start-with-a-when.md)
 - [A later pick seemed to change a state's past](bugs/scenario/bug-a-later-pick-changed-a-states-past.md)
 - [A name moved to an address that its guest did not have](bugs/scenario/bug-a-name-moved-without-its-guest.md)
+- [A service whose program could not start passed, if a copy was on its PATH](bugs/scenario/bug-a-program-that-could-not-start-passed.md)
 - [A Shadow host's processes with one `start_time` raced](bugs/scenario/bug-a-shadow-hosts-processes-raced.md)
 - [A socket in a sent folder refused the scenario](bugs/scenario/bug-a-socket-refused-its-whole-folder.md)
 - [A tar of a root file system was refused](bugs/scenario/bug-a-tar-of-a-root-file-system-was-refused.md)
@@ -1044,7 +1051,7 @@ This page is written by tools/index-journal.
 - [`fault_seed` did not move the jitter that an event sets](bugs/scenario/bug-fault-seed-moved-no-delay.md)
 - [A GML graph with node ids of 2^31 or more was refused](bugs/scenario/bug-gml-ids-had-32-bits.md)
 - [Data called `id` renamed a GraphML node](bugs/scenario/bug-graphml-data-renamed-nodes.md)
-- [A health check did not run in the image's shell](bugs/scenario/bug-health-check-ignored-the-images-shell.md)
+- [A health check ran in the image's shell, unlike in Docker](bugs/scenario/bug-health-check-ignored-the-images-shell.md)
 - [An image with another name ran](bugs/scenario/bug-image-of-another-name-ran.md)
 - [Images, and records before a bookmark, were trusted before they were read](bugs/scenario/bug-images-and-old-records-were-trusted-unread.md)
 - [A scenario could not have more images than descriptors](bugs/scenario/bug-images-used-up-the-descriptors.md)
@@ -1232,6 +1239,7 @@ This page is written by tools/index-journal.
 
 ## bugs/vm
 
+- [A VM that hung in its boot held the run for ever](bugs/vm/bug-a-boot-that-hung-was-never-stuck.md)
 - [A `corrupt` event froze a VM's programs](bugs/vm/bug-a-corrupt-event-froze-a-vm.md)
 - [A debugger in a VM could not clear a flag, and so changed the program's answer](bugs/vm/bug-a-debugger-in-a-vm-could-not-clear-a-flag.md)
 - [A folder of over 1,000 levels could not be put on a VM's further disk](bugs/vm/bug-a-deep-folder-did-not-reach-a-vms-disk.md)
@@ -1357,6 +1365,7 @@ This page is written by tools/index-journal.
 - [Tests changed in 0.15.0, and the reviews of its parts](releases/tests-changed-in-0.15.0.md)
 - [Tests changed in 0.16.0](releases/tests-changed-in-0.16.0.md)
 - [Tests changed in 0.17.0](releases/tests-changed-in-0.17.0.md)
+- [Tests changed in 0.18.0](releases/tests-changed-in-0.18.0.md)
 - [The tests that were changed for 0.7.0](releases/tests-changed-in-0.7.0.md)
 - [What the fixes since 0.9.0 cost](releases/what-the-fixes-since-0.9.0-cost.md)
 - [Winning back speed](releases/winning-back-speed.md)

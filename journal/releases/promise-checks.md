@@ -643,3 +643,15 @@ It then found lost writes with `faults: auto`, and shrank and explained them. It
 | The shared cases | 484 of 494 were right. |
 | The storm, seeds 3300000 to 3319999 | Three failed: 3305290, 3313805 and 3317934. 0.17.0 was released with them. |
 | The schedules of horizons, seeds 200000 to 299999 | One failed, in which [a replay stood still](../bugs/engine/bug-a-stand-in-and-a-survivor-waited-for-each-other.md). |
+
+## 0.18.0
+
+| Check | Build | Result |
+| --- | --- | --- |
+| The shared check of histories, seeds 96001 to 96017 | 0.17.0 | No loss or wrong result. In one, a `resume` forgot a host at a swapped address, which is mended. |
+| The same, 13 trials and 31 of ended runs | While the votes were mended | One found that `collect` can report a false loss if every vote is lost during a `free`. That is a known issue. |
+| The storm, about 8,000 new seeds | Several builds | One failed, by the storm's own count of copies. |
+| The schedules of horizons, about 14,500 seeds | Three builds | All passed. |
+| corvid-store on 40 hosts | 0.17.0 and a9c5371d | [It kept its digest through every fault](../decisions/cluster/limits-on-forty-hosts.md). |
+
+The checks of the last commit ran beside its CI, so they are not here.

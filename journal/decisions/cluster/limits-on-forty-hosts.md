@@ -50,3 +50,11 @@ Raising that mark would only have put the move off. Left to try: expecting guest
 ## The same on the mended code
 
 Written before a second cluster was started. **Does corvid-store still keep its digest through a lost host, now that room, packs, ledgers and stand-ins have changed, and how much room does it take?**
+
+**It does.** Forty fresh machines of the same kind ran a9c5371d for 12 minutes, which is 16 core-hours. The digest was 9946d60c… both undisturbed and through a host's power loss at 9.9 s, and the second run passed `verify`.
+It differs from 0.17.0's, as the changes to TCP would have it. The recovery took 15.7 s, and repeated 30 guests.
+
+The runs took 304 s undisturbed and 307 s with the loss, against 209 s for 0.17.0 on the first cluster. In both, the balancer moved guests for speed, and in the undisturbed one it then moved them for room. 0.17.0 had made no move.
+The machines were other ones, and 0.17.0 did not run on them, so we cannot say how much of that is the code's.
+
+Sampled every 2 s in the undisturbed run, a host held 1.1 to 2.0 GB at its peak. The peaks add up to about 57 GB, for 4.8 GB of values. 0.15.0 had taken 86 GB.

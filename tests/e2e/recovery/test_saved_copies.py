@@ -297,6 +297,10 @@ def test_a_log_that_a_rehearsal_began_is_read_again(simclock, make_rig):
         rig.kill_agent(3)
         rot(log, 100)
     assert any("host0: its copy of records/" in each["cause"] for each in run.wait().summary["recoveries"])
+    # The damaged copy may outlast the run as a third one. `collect` then mends it, so the other two are counted first.
+    copies = [copy.read_bytes() for host in (0, 1, 2) for copy in folder_of(rig, host, run).glob(pattern)]
+    assert not copies or max(map(copies.count, copies)) >= 2
+    simclock.expects_repairs = len(set(copies)) > 1
     check_any_host_may_be_lost(rig, run, [0, 1, 2])
 
 

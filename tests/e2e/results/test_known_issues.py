@@ -29,6 +29,11 @@ TESTS_OF = {
     "Short writes into a small buffer": ["a_small_buffer_is_as_slow_with_short_writes"],
     "Errors' order": ["a_long_name_or_a_device_is_refused_as_read_only"],
     "Waits for a silent host": ["discard_waits_only_once_for_a_studys_silent_host"],
+    "Every vote lost while records are freed": ["an_archive_serves_if_every_vote_is_lost_just_as_records_are_freed"],
+    "Some detached runs cannot be discarded": [
+        "a_detached_run_whose_added_majority_is_gone_for_good_can_be_discarded",
+        "a_detached_run_whose_last_host_has_restarted_can_be_discarded",
+    ],
     "Hard links": ["the_hosts_hard_links_are_one_file"],
     "An uncovered append": ["it_uncovers_an_append_that_reached_the_disk_without_its_size"],
     "Wild pointers": ["a_wild_store_to_the_workers_data_faults"],

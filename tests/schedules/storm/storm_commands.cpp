@@ -177,7 +177,9 @@ void Storm::go_on_as_new_run() {
   };
   Summary summary = go_on_at(nullptr);
   // An archive may have what a lost host recorded alone. The remedy that it then names must work.
-  if (!archive_.empty() && chronicle_.has_shown_unsaved &&
+  const auto archived = archive_.find(fmt::format("{}/summary.json", kResults));
+  if (archived != archive_.end() && chronicle_.has_shown_unsaved &&
+      from_json_text<Summary>(archived->second, "the archive").copies < 2 &&
       summary.reason.find("name a new folder") != std::string::npos) {
     summary = go_on_at(&world_.add_machine("new"));
   }
