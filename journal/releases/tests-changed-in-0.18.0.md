@@ -12,13 +12,13 @@ For each row, a model that had not written the change read it, unless the row sa
 | `format_test.cpp` | The first unreadable version is 14. | As strict |
 | `Blocks.ThatTheDiskHasDamagedAreNeverReadMovedOrAdopted` | A checkpoint's packs are no longer compacted. A new test has the old check for other packs. | As strict |
 | The storm's count of copies after a `resume` in an archive | It requires the number that the command's file asks for. | As strict |
-| The storm's `--as-new-run` | It follows the manual's remedy of a new folder, if the archive has a lone host's records. | The first form was slightly looser, since it asked only whether a host had ever been alone. It now also requires the archive to say that it has one copy. |
+| The storm's `--as-new-run` | It follows the manual's remedy of a new folder, if the archive has a lone host's records. | The first form was slightly looser, since it asked only whether a host had ever been alone. It now also requires the archive to say that it has one copy. A false refusal would still pass for such an archive, so it stays **a little looser**. |
 | `Takeovers.NeedNoHostMoreAfterACoordinatorHasLostItsMajority` | A rehearsal on a second host had made it cut only one of three. It now always cuts two. | Stricter |
-| `Replays.RepeatOnlyWhatSeveralHostsHadThatAreLostTogether` | Two of six hosts rightly had seven of twelve guests. It now requires exactly the guests of the lost hosts. | See below |
+| `Replays.RepeatOnlyWhatSeveralHostsHadThatAreLostTogether` | Two of six hosts rightly had seven of twelve guests. It now requires exactly the guests of the lost hosts. | Stricter |
 | Three tests in `test_splits_and_joins.py` | At a load of 150, guests left one side for speed before the split. They are now pinned. | As strict |
-| The check for leftover processes | It excuses the `simclock-hold` of a living agent. | As strict otherwise |
-| `test_a_log_that_a_rehearsal_began_is_read_again` | The damaged copy can outlast the run as a third one, which `collect` then mends. The test counts the other two on the disks first. | See below |
-| The test of a health check's `SHELL`, which is new | It first asserted the opposite of what Docker's source does. | See below |
+| `test_a_log_that_a_rehearsal_began_is_read_again` | The damaged copy can outlast the run as a third one, which `collect` then mends. The test counts the other two on the disks first. | The first form was slightly looser, since it allowed any repair. It now allows only that one, and compares the other two hosts' copies, as the reader proposed. |
+| The test of a health check's `SHELL`, which is new | It first asserted the opposite of what Docker's source does. | Right |
+| `test_every_short_spell_of_misses_takes_time_in_a_vm` | This expected failure passed by chance with the new VM kernel. It now tries eight seeds, and requires all of them. | Not read by a second model |
 
-The three rows that say "see below" had no second reader when this page was written. Every end-to-end test now also fails if a command repairs a copy that the test did not expect to be missing.
+Every end-to-end test now also fails if a command repairs a copy that the test did not expect to be missing.
 The mechanism for cases that are copied in while their bugs are open is gone, since none is left.

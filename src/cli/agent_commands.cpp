@@ -11,7 +11,6 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 #include "cluster/agent/agent.h"
-#include "cluster/agent/machine.h"
 #include "cluster/agent/traits.h"
 #include "cluster/detached/departure.h"
 #include "cluster/detached/mender.h"
@@ -82,8 +81,6 @@ void add_agent_commands(CLI::App& app) {
   agent.add_flag("--local", options->is_local, "One of the agents that --hosts starts")->group("");
   agent.callback([options] {
     cluster::keep_to_one_kind_of_core();
-    // Local agents serve one run, whose workers keep the program from being overwritten.
-    const FileDescriptor hold = options->is_local ? FileDescriptor() : cluster::hold_worker_program();
     cluster::Agent host(
         options->data, cluster::Key::load(options->key_file),
         [&](const std::string& line) {

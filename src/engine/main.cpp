@@ -1,4 +1,3 @@
-#include "engine/host/program_hold.h"
 #include "engine/host/worker_main.h"
 #include "guest/kernel/process_guest.h"
 #include "guest/machine/machine.h"
@@ -18,9 +17,6 @@ std::unique_ptr<guest::Guest> make_guest(GuestId id, uint32_t slot, ByteSource* 
 }  // namespace simclock
 
 int main(int argument_count, char** arguments) {
-  if (argument_count == 2 && arguments[1] == simclock::engine::kHoldArgument) {
-    return simclock::engine::hold_this_program();
-  }
   simclock::machine::ensure_fixed_layout(arguments);
   simclock::engine::run_worker(argument_count, arguments, [] {
     simclock::guest::prepare_process_guests({});

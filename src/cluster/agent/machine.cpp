@@ -13,7 +13,6 @@
 #include "base/hash.h"
 #include "cluster/agent/control_groups.h"
 #include "cluster/store/disk.h"
-#include "engine/host/program_hold.h"
 #include "scenario/units.h"
 
 namespace simclock::cluster {
@@ -76,12 +75,6 @@ fs::path worker_program() { return fs::read_symlink(kThisProgram).parent_path() 
 fs::path kept_worker_program() {
   static const FileDescriptor kWorker(open(worker_program().c_str(), O_PATH | O_CLOEXEC));
   return fmt::format("/proc/self/fd/{}", kWorker.get());
-}
-
-FileDescriptor hold_worker_program() {
-  // The agent then tells its callers that it has that defect.
-  const bool can_run = access(kept_worker_program().c_str(), X_OK) == 0;
-  return can_run ? engine::hold_program(kept_worker_program()) : FileDescriptor();
 }
 
 uint64_t build_id() { return mix64(build_of(kThisProgram)) ^ build_of(kept_worker_program()); }

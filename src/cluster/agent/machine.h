@@ -7,7 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "base/file_descriptor.h"
 #include "cluster/transport/greeting.h"
 
 namespace simclock::cluster {
@@ -28,8 +27,6 @@ bool has_room_for_twice(uint64_t held_bytes, uint64_t stored_bytes, const std::f
 std::filesystem::path worker_program();
 // A path, in this process, to the one that was there at the first call. An upgrade then stops no run.
 std::filesystem::path kept_worker_program();
-// While the descriptor is open, nothing can overwrite that one in place. It is empty if that cannot be run.
-FileDescriptor hold_worker_program();
 
 // Equal only where this program and its worker are both the same.
 uint64_t build_id();

@@ -12,6 +12,7 @@ import pytest
 
 from support.disk_faults import DiskFault
 from support.harness import PROGRAMS, SIMCLOCK, Run, bytes_in, flags, live_glob, live_packs, wait_for
+from support.open_bugs import open_bug
 from support.recovering import run_to, until
 from support.rig import DESKS, PORT
 from support.small_programs import compile_c
@@ -101,6 +102,7 @@ def installed_copy(simclock):
     return installed
 
 
+@open_bug("an idle agent holds its worker only by a descriptor, which does not stop writes")
 def test_a_build_that_is_copied_over_an_idle_agent_leaves_it_its_own(simclock, make_rig):
     installed = installed_copy(simclock)
     rig = make_rig(1)

@@ -32,7 +32,9 @@ def test_every_short_spell_of_misses_between_calls_takes_time(simclock):
 @open_bug("a VM's samples miss them, for a reason that is not known")
 def test_every_short_spell_of_misses_takes_time_in_a_vm(simclock, vm_kernel):
     source = c_source("cpu/every_short_spell_misses_between.c")
-    assert min(times_of(simclock, source, kind="vm", cpu="modelled")) > 100 * 500 * 60e-9
+    # With some seeds, the samples find them all by chance.
+    for seed in range(8):
+        assert min(times_of(simclock, source, {"seed": seed}, kind="vm", cpu="modelled")) > 100 * 500 * 60e-9
 
 
 @pytest.mark.parametrize("other_steps, misses", [(500, 100), (50_000, 500), (100_000, 5000), (3_000_000, 40_000)])

@@ -298,10 +298,13 @@ def test_a_log_that_a_rehearsal_began_is_read_again(simclock, make_rig):
         rot(log, 100)
     assert any("host0: its copy of records/" in each["cause"] for each in run.wait().summary["recoveries"])
     # The damaged copy may outlast the run as a third one. `collect` then mends it, so the other two are counted first.
-    copies = [copy.read_bytes() for host in (0, 1, 2) for copy in folder_of(rig, host, run).glob(pattern)]
-    assert not copies or max(map(copies.count, copies)) >= 2
-    simclock.expects_repairs = len(set(copies)) > 1
+    copies = [[copy.read_bytes() for copy in folder_of(rig, host, run).glob(pattern)] for host in (0, 1, 2)]
+    is_left_damaged = bool(copies[0]) and copies[0] not in copies[1:]
+    assert not is_left_damaged or copies[1] == copies[2] != []
     check_any_host_may_be_lost(rig, run, [0, 1, 2])
+    repair = f"a copy of records/{log.name} was lost or damaged, and has been made again on host0"
+    assert simclock.unexpected_repairs() in ([], [repair] * is_left_damaged)
+    simclock.expects_repairs = True
 
 
 def test_a_pack_that_rots_on_one_of_two_hosts_is_taken_from_the_other(simclock, make_rig):

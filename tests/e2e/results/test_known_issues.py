@@ -34,6 +34,7 @@ TESTS_OF = {
         "a_detached_run_whose_added_majority_is_gone_for_good_can_be_discarded",
         "a_detached_run_whose_last_host_has_restarted_can_be_discarded",
     ],
+    "A new build over running agents": ["a_build_that_is_copied_over_an_idle_agent_leaves_it_its_own"],
     "Hard links": ["the_hosts_hard_links_are_one_file"],
     "An uncovered append": ["it_uncovers_an_append_that_reached_the_disk_without_its_size"],
     "Wild pointers": ["a_wild_store_to_the_workers_data_faults"],

@@ -1,6 +1,5 @@
 """A rig that gathers evidence for the checker: what is claimed and what is on the disks, many times a second."""
 
-import glob
 import json
 import os
 import subprocess
@@ -223,21 +222,11 @@ class WatchedRig(Rig):
         namespace, found = os.readlink(f"/proc/{self._hub.pid}/ns/user"), []
         for process in Path("/proc").glob("[0-9]*"):
             try:
-                if os.readlink(process / "ns/user") != namespace or int(process.name) in ours:
-                    continue
-                if not self._holds_an_agents_program(process):
+                if os.readlink(process / "ns/user") == namespace and int(process.name) not in ours:
                     found += [f"{process.name} {words}"] if (words := (process / "cmdline").read_bytes()) else []
             except OSError:
                 continue  # It has ended, or is another user's.
         return found
-
-    def _holds_an_agents_program(self, process):
-        """Such a process is part of the agent that has the other end of its input."""
-        if (process / "cmdline").read_bytes() != b"simclock-hold\0--hold\0":
-            return False
-        pipe = os.readlink(process / "fd/0")
-        descriptors = [path for agent in self.agents.values() for path in glob.glob(f"/proc/{agent.pid}/fd/*")]
-        return any(os.path.realpath(path).endswith(pipe) for path in descriptors)
 
     def leftovers(self):
         deadline = time.monotonic() + EXIT_PATIENCE
